@@ -2,19 +2,21 @@
 
 import asyncio
 import re
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
 
 import msgspec
 
 from vantra.cluster.config import NodeConfig
 from vantra.cluster.errors import ClusterError
 from vantra.cluster.etcd.binary import is_supported_version
+from vantra.store.etcd import RETRY_TIMEOUT_SECONDS
 from vantra.store.etcd_gateway import EtcdGateway, HeaderReply
 from vantra.store.etcd_selector import probe_member
 from vantra.store.interface import StoreError
 
 DEFRAGMENTATION_TIMEOUT_SECONDS = 600.0
 VERSION_RETRY_SECONDS = 1.0
+PAGE_SIZE = 200  # A value can have 512 KiB.
 
 
 class Member(msgspec.Struct, rename={"id": "ID", "peer_urls": "peerURLs", "is_learner": "isLearner"}):
@@ -35,6 +37,21 @@ class MemberStatus(HeaderReply, rename="camel"):
     @property
     def has_space_alarm(self) -> bool:
         return any("NOSPACE" in error for error in self.errors)
+
+
+class Record(msgspec.Struct, frozen=True):
+    """etcd's `KeyValue`. Its key includes the namespace, and may be damaged."""
+
+    key: bytes = b""
+    create_revision: int = 0
+    mod_revision: int = 0
+    version: int = 0
+    value: bytes = b""
+
+
+class _RecordPage(msgspec.Struct):
+    kvs: tuple[Record, ...] = ()
+    more: bool = False
 
 
 class _MemberList(msgspec.Struct):
@@ -76,6 +93,21 @@ class MemberClient:
         reply = await self._gateway.send_request(self._endpoint, "cluster/member/list", {}, _MemberList)
         return reply.members
 
+    async def read_record(self, key: bytes) -> Record | None:
+        return next(iter((await self._read_page({"key": key})).kvs), None)
+
+    async def iterate_records(self) -> AsyncIterator[Record]:
+        """Yield all records, some twice. The pages have different revisions."""
+        start_key = b"\0"
+        while True:
+            page = await self._read_page({"key": start_key, "range_end": b"\0", "limit": PAGE_SIZE})
+            for record in page.kvs:
+                yield record
+            if not page.more:
+                return
+            # One damaged key cannot move the median of three beyond the page.
+            start_key = max(start_key, sorted(x.key for x in page.kvs[-3:])[1]) + b"\0"
+
     async def add_member(self, peer_url: str, *, is_learner: bool) -> Member:
         request = {"peerURLs": [peer_url], "isLearner": is_learner}
         reply = await self._gateway.send_request(self._endpoint, "cluster/member/add", request, _AddedMember)
@@ -107,6 +139,11 @@ class MemberClient:
             if alarm.alarm == "NOSPACE":
                 request = {"action": "DEACTIVATE", "alarm": "NOSPACE", "memberID": str(alarm.member_id)}
                 await self._send_command("maintenance/alarm", request)
+
+    async def _read_page(self, request: object) -> _RecordPage:
+        return await self._gateway.send_request(
+            self._endpoint, "kv/range", request, _RecordPage, RETRY_TIMEOUT_SECONDS
+        )
 
     async def _send_command(self, method: str, request: object) -> None:
         await self._gateway.send_request(self._endpoint, method, request, dict)

@@ -19,7 +19,7 @@ from vantra.cluster.config import NodeConfig
 from vantra.cluster.errors import ClusterError
 from vantra.cluster.etcd.admin import MemberClient, find_quorum_member
 from vantra.cluster.etcd.binary import read_etcd_version
-from vantra.cluster.etcd.divergence import wait_for_divergence
+from vantra.cluster.etcd.divergence import replace_damaged_leader, wait_for_divergence
 from vantra.cluster.etcd.history import History, read_history
 from vantra.cluster.etcd.host_list import has_other_hosts, list_peer_urls, remove_unknown_members
 from vantra.cluster.etcd.log_repair import repair_log
@@ -219,6 +219,8 @@ class MemberSupervisor:
         logger.info("the other members have a quorum; copying their data as a learner")
         history = await self._fetch_history(peer)
         await self._discard_other_copies(history)  # Left by interrupted attempts.
+        old_copy = None if self._report.is_damaged else self._disk.get_current_copy()
+        await replace_damaged_leader(self._config, self._peers, self._exchange, old_copy)
         learner_id = await register_learner(self._config, peer)
         copy = self._disk.get_unused_copy()
         process = self._start_process(copy, [node.name for node in self._config.cluster.nodes])

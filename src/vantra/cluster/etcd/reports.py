@@ -10,6 +10,9 @@ import msgspec
 from aiohttp import web
 
 from vantra.cluster.config import NodeAddress, NodeConfig, create_mutual_context
+from vantra.cluster.etcd.admin import Record
+from vantra.cluster.etcd.member_disk import MemberDisk
+from vantra.cluster.etcd.record_search import has_logged_write
 from vantra.cluster.etcd.recovery_rules import MemberRole, NodeReport
 from vantra.cluster.etcd.slow_leader import measure_quorum_loss
 from vantra.store.etcd_gateway import Reply
@@ -17,6 +20,7 @@ from vantra.store.etcd_gateway import Reply
 REPORT_TIMEOUT_SECONDS = 1.5
 LOSS_TIMEOUT_SECONDS = 2.5  # The measurement, and one retransmitted handshake of the request.
 HASH_TIMEOUT_SECONDS = 120.0  # The member reads its whole database.
+SEARCH_TIMEOUT_SECONDS = 10.0  # The node reads its WAL, of about 320 MB.
 
 
 class DataHash(msgspec.Struct, frozen=True):
@@ -42,6 +46,7 @@ class ReportExchange:
         application = web.Application()
         application.router.add_get(f"/v1/reports/{config.name}", self._handle_request)
         application.router.add_get("/v1/loss", self._handle_loss_request)
+        application.router.add_post("/v1/wal-search", self._handle_search_request)
         self._runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.1)
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=create_mutual_context(config.tls)),
@@ -81,13 +86,15 @@ class ReportExchange:
             if node.etcd_peer_url in member.peer_urls
         } or None
 
-    async def fetch_data_hash(self, node: NodeAddress, revision: int) -> DataHash | None:
+    async def fetch_data_hash(
+        self, node: NodeAddress, revision: int, timeout_seconds: float
+    ) -> DataHash | None:
         """etcd's peer port serves it in every supported version, unlike its JSON gateway."""
         return await self._fetch_json(
             f"{node.etcd_peer_url}/members/hashkv",
             DataHash,
             json={"revision": revision},
-            timeout=aiohttp.ClientTimeout(total=HASH_TIMEOUT_SECONDS),
+            timeout=aiohttp.ClientTimeout(total=timeout_seconds),
         )
 
     async def fetch_quorum_loss(self, node: NodeAddress) -> float | None:
@@ -95,6 +102,17 @@ class ReportExchange:
         return await self._fetch_json(
             f"{node.format_url(node.recovery_port)}/v1/loss", float, timeout=timeout
         )
+
+    async def is_write_logged(self, record: Record) -> bool:
+        """Return whether the WAL of a reachable node has the key and value of `record`."""
+        options: dict[str, Any] = {
+            "method": "POST",
+            "data": msgspec.msgpack.encode(record),
+            "timeout": aiohttp.ClientTimeout(total=SEARCH_TIMEOUT_SECONDS),
+        }
+        urls = (f"{x.format_url(x.recovery_port)}/v1/wal-search" for x in self._config.peers)
+        searches = (self._fetch_json(url, bool, **options) for url in urls)
+        return any(await asyncio.gather(self._search_local_wal(record), *searches))
 
     async def has_duplicate(self) -> bool:
         """Return whether another supervisor answers under this node's name, at its configured address."""
@@ -109,9 +127,14 @@ class ReportExchange:
             f"{node.format_url(node.recovery_port)}/v1/reports/{node.name}", NodeReport
         )
 
-    async def _fetch_json(self, url: str, reply_type: type[Reply], **options: Any) -> Reply | None:
+    async def _search_local_wal(self, record: Record) -> bool:
+        return await asyncio.to_thread(has_logged_write, MemberDisk(self._config).get_current_copy(), record)
+
+    async def _fetch_json(
+        self, url: str, reply_type: type[Reply], method: str = "GET", **options: Any
+    ) -> Reply | None:
         try:
-            async with self._session.get(url, **options) as response:
+            async with self._session.request(method, url, **options) as response:
                 return msgspec.json.decode(await response.read(), type=reply_type)
         except (aiohttp.ClientError, OSError, msgspec.DecodeError):
             return None
@@ -121,3 +144,7 @@ class ReportExchange:
 
     async def _handle_loss_request(self, request: web.Request) -> web.Response:
         return web.json_response(await measure_quorum_loss(self._config))
+
+    async def _handle_search_request(self, request: web.Request) -> web.Response:
+        record = msgspec.msgpack.decode(await request.read(), type=Record)
+        return web.json_response(await self._search_local_wal(record))
