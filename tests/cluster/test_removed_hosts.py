@@ -3,15 +3,19 @@
 import asyncio
 import json
 import shutil
+import ssl
 
+import aiohttp
 import msgspec
 import pytest
 from msgspec.structs import replace
 
 from tests.cluster.harness import create_node_cluster, wait_until
+from vantra.cluster.certificates import KeyPair, issue_node_certificate
 from vantra.cluster.config import load_node_config
 from vantra.cluster.etcd import host_list
 from vantra.cluster.etcd.recovery_rules import MemberState, NodeReport
+from vantra.cluster.etcd.reports import ReportExchange
 from vantra.cluster.local import allocate_addresses
 
 
@@ -78,3 +82,37 @@ async def test_removed_voter_does_not_confirm_the_hosts_of_another(tmp_path):
         config, reports, "silent"
     )
     assert not host_list.has_other_hosts(config, reports, "node-1")
+
+
+async def request_state_without_host_check(config, directory, node_name, host, reported_name):
+    """Return the state that `config`'s node reports to the holder of a certificate for `host`."""
+    files = (config.directory.with_name("authority") / name for name in ("ca.pem", "ca.key"))
+    key_pair = issue_node_certificate(KeyPair(*(path.read_bytes() for path in files)), node_name, [host])
+    (directory / "caller.pem").write_bytes(key_pair.certificate_pem + key_pair.key_pem)
+    context = ssl.create_default_context(cafile=config.tls.ca_file)
+    context.load_cert_chain(directory / "caller.pem")
+    url = f"{config.address.format_url(config.address.recovery_port)}/v1/reports/{reported_name}"
+    async with aiohttp.ClientSession() as session, session.get(url, ssl=context) as response:
+        return msgspec.json.decode(await response.read(), type=NodeReport).state if response.ok else None
+
+
+@pytest.mark.parametrize(
+    ("node_name", "host", "reported_name", "expected"),
+    [
+        ("node-2", "current.invalid", "node-0", MemberState.VOTING),
+        ("node-2", "current.invalid", "node-1", None),
+        ("node-2", "replaced.invalid", "node-0", MemberState.REJOINING),
+        ("node-4", "current.invalid", "node-0", MemberState.REJOINING),
+        ("node-4", "removed.invalid", "node-3", MemberState.REJOINING),
+    ],
+)
+async def test_removed_host_without_its_own_check_is_told_to_wait(
+    tmp_path, node_name, host, reported_name, expected
+):
+    async with create_node_cluster(tmp_path / "cluster") as cluster:
+        config = cluster.configs[0]
+        nodes = (*config.cluster.nodes[:2], replace(config.cluster.nodes[2], host="Current.invalid"))
+        settings = replace(config.settings, cluster=replace(config.cluster, nodes=nodes))
+        async with ReportExchange(replace(config, settings=settings), NodeReport(MemberState.VOTING)):
+            state = await request_state_without_host_check(config, tmp_path, node_name, host, reported_name)
+    assert state is expected

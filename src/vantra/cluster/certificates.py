@@ -68,6 +68,14 @@ def issue_node_certificate(authority: KeyPair, node_name: str, hosts: Sequence[s
     return _sign_certificate(builder, ec.generate_private_key(ec.SECP256R1()), issuer_key, NODE_LIFETIME)
 
 
+def is_issued_for_node(certificate_der: bytes, node_name: str, host: str) -> bool:
+    certificate = x509.load_der_x509_certificate(certificate_der)
+    units = certificate.subject.get_attributes_for_oid(NameOID.ORGANIZATIONAL_UNIT_NAME)
+    names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+    hosts = {str(name.value).lower() for name in names}
+    return [unit.value for unit in units] == [node_name] and str(_convert_host(host).value).lower() in hosts
+
+
 def _convert_host(host: str) -> x509.GeneralName:
     try:
         return x509.IPAddress(ipaddress.ip_address(host))

@@ -9,11 +9,12 @@ import aiohttp
 import msgspec
 from aiohttp import web
 
+from vantra.cluster.certificates import is_issued_for_node
 from vantra.cluster.config import NodeAddress, NodeConfig, create_mutual_context
 from vantra.cluster.etcd.admin import Record
 from vantra.cluster.etcd.member_disk import MemberDisk
 from vantra.cluster.etcd.record_search import has_logged_write
-from vantra.cluster.etcd.recovery_rules import MemberRole, NodeReport
+from vantra.cluster.etcd.recovery_rules import MemberRole, MemberState, NodeReport
 from vantra.cluster.etcd.slow_leader import measure_quorum_loss
 from vantra.store.etcd_gateway import Reply
 
@@ -21,6 +22,8 @@ REPORT_TIMEOUT_SECONDS = 1.5
 LOSS_TIMEOUT_SECONDS = 2.5  # The measurement, and one retransmitted handshake of the request.
 HASH_TIMEOUT_SECONDS = 120.0  # The member reads its whole database.
 SEARCH_TIMEOUT_SECONDS = 10.0  # The node reads its WAL, of about 320 MB.
+# The query parameter of a supervisor that compares the hosts before it rejoins. Release 0.3.0 does not.
+_HOST_CHECK_PARAMETER = "checks_hosts"
 
 
 class DataHash(msgspec.Struct, frozen=True):
@@ -44,7 +47,7 @@ class ReportExchange:
         local.supervisor_id = secrets.token_hex(8)
         self._config = config
         application = web.Application()
-        application.router.add_get(f"/v1/reports/{config.name}", self._handle_request)
+        application.router.add_get("/v1/reports/{name}", self._handle_request)
         application.router.add_get("/v1/loss", self._handle_loss_request)
         application.router.add_post("/v1/wal-search", self._handle_search_request)
         self._runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.1)
@@ -124,7 +127,9 @@ class ReportExchange:
 
     async def _request_report(self, node: NodeAddress) -> NodeReport | None:
         return await self._fetch_json(
-            f"{node.format_url(node.recovery_port)}/v1/reports/{node.name}", NodeReport
+            f"{node.format_url(node.recovery_port)}/v1/reports/{node.name}",
+            NodeReport,
+            params={_HOST_CHECK_PARAMETER: 1},
         )
 
     async def _search_local_wal(self, record: Record) -> bool:
@@ -140,7 +145,19 @@ class ReportExchange:
             return None
 
     async def _handle_request(self, request: web.Request) -> web.Response:
-        return web.Response(body=msgspec.json.encode(self.local), content_type="application/json")
+        report = self.local
+        if _HOST_CHECK_PARAMETER not in request.query and not self._is_configured_node(request):
+            # A removed host of 0.3.0 would add its outdated hosts as voters, but it waits for another rejoin.
+            report = NodeReport(MemberState.REJOINING)
+        elif request.match_info["name"] != self._config.name:
+            raise web.HTTPNotFound
+        return web.Response(body=msgspec.json.encode(report), content_type="application/json")
+
+    def _is_configured_node(self, request: web.Request) -> bool:
+        if (connection := request.get_extra_info("ssl_object")) is None:  # It has closed.
+            return False
+        certificate = connection.getpeercert(binary_form=True)
+        return any(is_issued_for_node(certificate, x.name, x.host) for x in self._config.cluster.nodes)
 
     async def _handle_loss_request(self, request: web.Request) -> web.Response:
         return web.json_response(await measure_quorum_loss(self._config))
