@@ -49,7 +49,7 @@ class Services:
     probe_member: MemberProbe | None
     loop_limits: dict[str, LoopLimits] = field(default_factory=lambda: defaultdict(LoopLimits), kw_only=True)
     admission: ReadAdmission = field(default_factory=ReadAdmission, kw_only=True)
-    pauses: PauseMonitor = field(default_factory=PauseMonitor, kw_only=True)
+    pauses: PauseMonitor = field(kw_only=True)
     cursor_pin: CursorPin = field(default_factory=CursorPin, kw_only=True)
 
     @property

@@ -37,6 +37,7 @@ from vantra.api.listener import accept_connections, open_listeners
 from vantra.api.logs import configure_logging
 from vantra.api.memory import GC_THRESHOLDS, MemoryReclaimer
 from vantra.api.metrics import WorkerMetrics
+from vantra.api.pauses import PauseMonitor
 from vantra.api.peer_client import PeerClient
 from vantra.api.peer_revocations import PeerRevocations
 from vantra.api.routing import MemberProbe, Services
@@ -180,6 +181,7 @@ def _create_services(
         StopForwarder(settings.peer_urls, node_credential, settings.ca_file),
         KeepaliveSender(),
         probe_member,
+        pauses=PauseMonitor(coordinator.service_clock),
     )
 
 

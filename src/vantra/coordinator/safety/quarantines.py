@@ -188,20 +188,19 @@ class Quarantines(Observable[[str]]):
         Without `token`, a request that may be `max_age_seconds` old frees no lease that was granted since.
         """
         validate_reason(reason)
+        now, error = self._clock.get_synchronized_time()  # After a suspension, it may jump during the read.
+        sent_at = now - error - max_age_seconds * self._clock.speed
         records = await self._read_quarantined_records(loop)
         if not records:
             raise LookupError(f"loop={loop!r} is not quarantined")
         last_token = max(record.lease.token for record in records)
         if token is not None and token < last_token:
             raise ConflictError(f"loop={loop!r} has a later quarantine than {token=}: token={last_token}")
-        if token is None and max_age_seconds:
-            now, error = self._clock.get_time_and_error()
-            sent_at = now - error - max_age_seconds * self._clock.speed
-            if any(record.lease.granted_at > sent_at for record in records):
-                raise ConflictError(
-                    f"this node was paused, so the request may precede the lease of loop={loop!r}; "
-                    f"repeat it on another node, or with token={last_token}"
-                )
+        if token is None and any(record.lease.granted_at > sent_at for record in records):
+            raise ConflictError(
+                f"this node was paused, so the request may precede the lease of loop={loop!r}; "
+                f"repeat it on another node, or with token={last_token}"
+            )
         while records:
             for record in records:
                 target = f"{loop} token={record.lease.token}"
