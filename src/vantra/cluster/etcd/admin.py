@@ -17,6 +17,7 @@ from vantra.store.interface import StoreError
 DEFRAGMENTATION_TIMEOUT_SECONDS = 600.0
 VERSION_RETRY_SECONDS = 1.0
 PAGE_SIZE = 200  # A value can have 512 KiB.
+_UNUSED_KEY = b"\xff"
 
 
 class Member(msgspec.Struct, rename={"id": "ID", "peer_urls": "peerURLs", "is_learner": "isLearner"}):
@@ -52,6 +53,14 @@ class Record(msgspec.Struct, frozen=True):
 class _RecordPage(msgspec.Struct):
     kvs: tuple[Record, ...] = ()
     more: bool = False
+
+
+class _PageOperation(msgspec.Struct):
+    response_range: _RecordPage
+
+
+class _PageReply(msgspec.Struct):
+    responses: list[_PageOperation]
 
 
 class _MemberList(msgspec.Struct):
@@ -141,9 +150,15 @@ class MemberClient:
                 await self._send_command("maintenance/alarm", request)
 
     async def _read_page(self, request: object) -> _RecordPage:
-        return await self._gateway.send_request(
-            self._endpoint, "kv/range", request, _RecordPage, RETRY_TIMEOUT_SECONDS
+        """Read as `EtcdStore` does. etcd may serve a read-only request from a buffer, which hides damage."""
+        transaction = {
+            "success": [{"request_range": request}],
+            "failure": [{"request_delete_range": {"key": _UNUSED_KEY}}],
+        }
+        reply = await self._gateway.send_request(
+            self._endpoint, "kv/txn", transaction, _PageReply, RETRY_TIMEOUT_SECONDS
         )
+        return reply.responses[0].response_range
 
     async def _send_command(self, method: str, request: object) -> None:
         await self._gateway.send_request(self._endpoint, method, request, dict)
