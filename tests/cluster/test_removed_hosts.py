@@ -4,16 +4,19 @@ import asyncio
 import json
 import shutil
 import ssl
+from unittest.mock import AsyncMock, Mock
 
 import aiohttp
 import msgspec
 import pytest
 from msgspec.structs import replace
 
+from tests.agent.harness import use_virtual_time
 from tests.cluster.harness import create_node_cluster, wait_until
 from vantra.cluster.certificates import KeyPair, issue_node_certificate
 from vantra.cluster.config import load_node_config
 from vantra.cluster.etcd import host_list
+from vantra.cluster.etcd.history import History
 from vantra.cluster.etcd.recovery_rules import MemberState, NodeReport
 from vantra.cluster.etcd.reports import ReportExchange
 from vantra.cluster.local import allocate_addresses
@@ -116,3 +119,47 @@ async def test_removed_host_without_its_own_check_is_told_to_wait(
         async with ReportExchange(replace(config, settings=settings), NodeReport(MemberState.VOTING)):
             state = await request_state_without_host_check(config, tmp_path, node_name, host, reported_name)
     assert state is expected
+
+
+@pytest.mark.parametrize(
+    ("peer_urls", "peer_epoch_id", "has_quorum", "expected"),
+    [
+        (("kept", "new"), 6, True, True),  # A removed majority.
+        (("kept", "new"), 0, False, True),  # The restore is pending.
+        (("kept", "old"), 4, False, False),  # The peer has started with its outdated directory.
+        (("kept", "old"), 0, True, False),
+        (("kept", "local", "new"), 6, False, False),
+        ((), 6, False, False),
+    ],
+)
+@use_virtual_time
+async def test_host_that_a_later_list_lacks_stays_outdated(peer_urls, peer_epoch_id, has_quorum, expected):
+    nodes = [Mock(etcd_peer_url=url) for url in ("local", "kept")]
+    config = Mock(address=nodes[0], cluster=Mock(nodes=nodes))
+    reports = {"kept": NodeReport(peer_urls=peer_urls, history=History(epoch_id=peer_epoch_id))}
+    exchange = Mock(
+        local=NodeReport(history=History(epoch_id=5)), collect_reports=AsyncMock(return_value=reports)
+    )
+    client = Mock(has_quorum=AsyncMock(return_value=has_quorum))
+    task = asyncio.create_task(host_list.monitor_host_lists(config, client, exchange))
+    await asyncio.sleep(1)
+    reports["kept"] = None
+    await asyncio.sleep(10)
+    assert exchange.local.is_outdated is expected
+    task.cancel()
+
+
+async def test_replaced_host_does_not_initialize_the_store_before_its_restore(tmp_path):
+    async with create_node_cluster(tmp_path / "cluster") as cluster:
+        pending = NodeReport(has_pending_restore=True)
+        async with ReportExchange(cluster.configs[2], pending):
+            for index in (0, 1):
+                cluster.start_member(index)
+            report = NodeReport(MemberState.VOTING, peer_urls=host_list.list_peer_urls(cluster.configs[0]))
+            for config in cluster.configs[:2]:
+                await cluster.resources.enter_async_context(ReportExchange(config, replace(report)))
+            await wait_until(cluster.clients[0].has_quorum)
+            start_copy(cluster, *allocate_addresses(1, cluster.resources))
+            await cluster.wait_for_message(3, "runs no worker")
+            await asyncio.sleep(2)
+            assert not (await wait_until(lambda: cluster.store.get_range(""))).entries

@@ -87,11 +87,20 @@ async def verify_backup_records(path: Path) -> None:
 
 
 async def load_backup(
-    store: Store, path: Path, unix_time: float, retired_key_digests: Iterable[str] = ()
+    store: Store,
+    path: Path,
+    unix_time: float,
+    retired_key_digests: Iterable[str] = (),
+    *,
+    is_private: bool = False,
 ) -> None:
-    """Restore into a store that is empty or holds an interrupted restore. No coordinator may be running."""
+    """Restore into a store that is empty or holds an interrupted restore. No coordinator may be running.
+
+    If the store `is_private` to the nodes and has no format, its keys are those of a removed host's workers.
+    """
     marker = await store.get(FORMAT_KEY)
-    if not (marker and marker.value == RESTORING) and (await store.get_range("", limit=1)).entries:
+    is_replaceable = marker.value == RESTORING if marker else is_private
+    if not is_replaceable and (await store.get_range("", limit=1)).entries:
         raise StoreNotEmptyError
     fence = Compare(FORMAT_KEY, marker.revision if marker else 0)
     fence = Compare(FORMAT_KEY, await _commit_fenced(store, fence, [Put(FORMAT_KEY, RESTORING)]))

@@ -20,6 +20,7 @@ from vantra.cluster.errors import ClusterError
 from vantra.cluster.etcd.admin import check_member_versions
 from vantra.cluster.etcd.binary import locate_etcd
 from vantra.cluster.etcd.compaction import compact_periodically
+from vantra.cluster.etcd.host_list import list_peer_urls
 from vantra.cluster.etcd.maintenance import CHECK_INTERVAL_SECONDS
 from vantra.cluster.etcd.member import MemberSupervisor
 from vantra.cluster.etcd.member_disk import MemberDisk, lock_data_directory
@@ -80,9 +81,8 @@ async def run_node(
             if executable:
                 report = NodeReport(has_pending_restore=get_staged_backup_path(config).exists())
                 exchange = await resources.enter_async_context(ReportExchange(config, report))
-                tasks.append(
-                    group.create_task(MemberSupervisor(config, executable, exchange, lost_names).run())
-                )
+                supervisor = MemberSupervisor(config, executable, exchange, lost_names)
+                tasks += map(group.create_task, (supervisor.run(), supervisor.monitor_host_lists()))
             else:
                 tasks.append(group.create_task(check_member_versions(config)))
             is_initialized, key = asyncio.Event(), NodeKey(config, is_new_key)
@@ -165,7 +165,7 @@ async def _prepare_store(
                     )
                 reports = await exchange.collect_reports() if exchange else {}
                 if stored_format is None and all(
-                    not report.has_pending_restore if report else name in lost_names
+                    _allows_initialization(config, report) if report else name in lost_names
                     for name, report in reports.items()
                 ):
                     await initialize_format(store)
@@ -185,10 +185,15 @@ async def _prepare_store(
         await store.close()
 
 
+def _allows_initialization(config: NodeConfig, report: NodeReport) -> bool:
+    """A peer with other hosts may be waiting for a restore on a host that `config` lacks."""
+    return not report.has_pending_restore and report.peer_urls in ((), list_peer_urls(config))
+
+
 async def _load_staged_backup(config: NodeConfig, store: Store) -> None:
     path = get_staged_backup_path(config)
     try:
-        await load_backup(store, path, time.time(), read_staged_key_digests(config))
+        await load_backup(store, path, time.time(), read_staged_key_digests(config), is_private=True)
         logger.info("restored the backup; every resource is quarantined")
     except StoreNotEmptyError as error:
         logger.error("discarding the staged copy of the backup: %s", error)
@@ -209,11 +214,11 @@ async def _run_unless_excluded(
     while True:
         async with asyncio.TaskGroup() as group:
             workers = group.create_task(run_workers())
-            while not report.is_excluded:
+            while not (report.is_excluded or report.is_outdated):
                 await asyncio.sleep(POLL_SECONDS)
             workers.cancel()
         logger.warning("this machine is no node of the running cluster, so it runs no worker")
-        while report.is_excluded:
+        while report.is_excluded or report.is_outdated:
             await asyncio.sleep(POLL_SECONDS)
 
 

@@ -12,6 +12,8 @@ from vantra.cluster.etcd.reports import ReportExchange
 from vantra.store.interface import StoreError
 
 CHECK_INTERVAL_SECONDS = 10.0
+# Shorter than the start of a restored cluster's etcd, so that a removed host's workers have ended by then.
+REPORT_INTERVAL_SECONDS = 0.5
 
 logger = logging.getLogger(__name__)
 
@@ -30,6 +32,29 @@ def has_other_hosts(config: NodeConfig, reports: Mapping[str, NodeReport | None]
     }
     lists = [voters[quorum_name]] if quorum_name in voters else voters.values()
     return any(peer_urls != list_peer_urls(config) for peer_urls in lists)
+
+
+def is_superseded(config: NodeConfig, local: NodeReport, peer: NodeReport, has_quorum: bool) -> bool:
+    """Return whether the hosts of `peer` lack this node, and may be the later ones.
+
+    A change of hosts is a restore, so the later epoch decides. A peer has none before it has loaded a backup.
+    """
+    if not peer.peer_urls or config.address.etcd_peer_url in peer.peer_urls:
+        return False
+    return peer.history.epoch_id > local.history.epoch_id if peer.history.epoch_id else not has_quorum
+
+
+async def monitor_host_lists(config: NodeConfig, client: MemberClient, exchange: ReportExchange) -> None:
+    """Maintain `is_outdated` of the local report. An unreachable peer's last answer counts."""
+    results, own_urls = dict[str, bool](), list_peer_urls(config)
+    while True:
+        for name, report in (await exchange.collect_reports()).items():
+            if report:
+                results[name] = report.peer_urls not in ((), own_urls) and is_superseded(
+                    config, exchange.local, report, await client.has_quorum()
+                )
+        exchange.local.is_outdated = any(results.values())
+        await asyncio.sleep(REPORT_INTERVAL_SECONDS)
 
 
 async def remove_unknown_members(config: NodeConfig, client: MemberClient, exchange: ReportExchange) -> None:

@@ -21,7 +21,12 @@ from vantra.cluster.etcd.admin import MemberClient, find_quorum_member
 from vantra.cluster.etcd.binary import read_etcd_version
 from vantra.cluster.etcd.divergence import replace_damaged_leader, wait_for_divergence
 from vantra.cluster.etcd.history import History, read_history
-from vantra.cluster.etcd.host_list import has_other_hosts, list_peer_urls, remove_unknown_members
+from vantra.cluster.etcd.host_list import (
+    has_other_hosts,
+    list_peer_urls,
+    monitor_host_lists,
+    remove_unknown_members,
+)
 from vantra.cluster.etcd.log_repair import repair_log
 from vantra.cluster.etcd.maintenance import SpaceMaintainer
 from vantra.cluster.etcd.member_disk import MemberDisk
@@ -104,6 +109,9 @@ class MemberSupervisor:
             if self._proxy:
                 self._proxy.close()
 
+    async def monitor_host_lists(self) -> None:
+        await monitor_host_lists(self._config, self._client, self._exchange)
+
     async def _start_member(self) -> ManagedProcess:
         await self._wait_for_free_space()
         if await asyncio.to_thread(self._disk.consume_shutdown_record, await self._read_log_state()):
@@ -113,7 +121,10 @@ class MemberSupervisor:
             return self._start_voter("its log is unchanged since it stopped")
         is_history_read = False  # That reads the whole database, so a rejoin does not wait for it.
         while True:
-            if peer := await find_quorum_member(self._peers):
+            peer = await find_quorum_member(self._peers)
+            if peer and not await self._make_space_for_copy(peer):
+                self._report.state = MemberState.WAITING if is_history_read else MemberState.STOPPED
+            elif peer:
                 # Each node announces before it reads, so two connected nodes never both proceed.
                 self._report.state = MemberState.REJOINING
                 reports, has_duplicate = await asyncio.gather(
@@ -178,6 +189,32 @@ class MemberSupervisor:
                 )
                 await asyncio.sleep(RESTART_DELAY_SECONDS)
 
+    async def _make_space_for_copy(self, peer: MemberClient) -> bool:
+        """A learner that cannot save its copy would keep every other node from rejoining."""
+        database_bytes = (await peer.get_status()).db_size
+        if not self._disk.has_space_for_copy(database_bytes):
+            await self._discard_other_copies(await self._fetch_history(peer))
+        if not self._disk.has_space_for_copy(database_bytes):
+            self._disk.release_restart_reserve()
+        if not (has_space := self._disk.has_space_for_copy(database_bytes)):
+            self._log_blocker(
+                f"{self._config.data_directory} has too little free space for etcd's log and a new copy",
+                database_bytes=database_bytes,
+            )
+        return has_space
+
+    async def _abort_copy_without_space(
+        self, process: ManagedProcess, peer: MemberClient, copy: Path
+    ) -> None:
+        """etcd keeps running if it cannot save the leader's snapshot."""
+        while True:
+            await asyncio.sleep(RESTART_DELAY_SECONDS)
+            with suppress(StoreError, FileNotFoundError):
+                if not self._disk.has_space_for_copy((await peer.get_status()).db_size, copy):
+                    logger.error("%s has too little free space for the copy", self._config.data_directory)
+                    process.kill()
+                    return
+
     def _apply_start(self, start: Start) -> ManagedProcess:
         if start.existing_members:
             self._set_current_copy(self._disk.get_unused_copy())
@@ -225,12 +262,14 @@ class MemberSupervisor:
         copy = self._disk.get_unused_copy()
         process = self._start_process(copy, [node.name for node in self._config.cluster.nodes])
         restart = asyncio.create_task(restart_stalled_learner(process, self._client, copy))
+        space_check = asyncio.create_task(self._abort_copy_without_space(process, peer, copy))
         try:  # The copy becomes current before the promotion, after which it acknowledges writes.
             await promote_learner(
                 learner_id, process, self._client, peer, lambda: self._set_current_copy(copy)
             )
         finally:
             restart.cancel()
+            space_check.cancel()
         await self._read_log_state()
         self._report.state, self._report.history = MemberState.VOTING, history
         return process

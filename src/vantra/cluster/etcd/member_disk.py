@@ -68,6 +68,11 @@ class MemberDisk:
     def has_free_space(self, additional_bytes: int = 0) -> bool:
         return shutil.disk_usage(self._directory).free >= self._min_free_bytes + additional_bytes
 
+    def has_space_for_copy(self, database_bytes: int, copy: Path | None = None) -> bool:
+        """`copy` is the directory of a transfer in progress."""
+        used_bytes = sum(path.stat().st_size for path in copy.rglob("*")) if copy else 0
+        return shutil.disk_usage(self._directory).free + used_bytes >= _MIN_RESTART_BYTES + database_bytes
+
     def update_reserve(self) -> None:
         """Keep a file that is deleted when the disk fills, so that emergency stops can still be saved."""
         path = self._directory / "reserve"

@@ -58,6 +58,7 @@ class NodeReport(msgspec.Struct, omit_defaults=True):
     peer_urls: tuple[str, ...] = ()  # Of the configured nodes, sorted. Empty from 0.3.0.
     supervisor_id: str = ""  # Random. Empty from 0.3.0.
     is_excluded: bool = False  # The running cluster lacks this machine, so it runs no worker.
+    is_outdated: bool = False  # A later configuration of a peer lacks this machine, so it runs no worker.
     database_bytes: int = 0
     needs_defragmentation: bool = False
 

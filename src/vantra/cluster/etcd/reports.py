@@ -145,11 +145,12 @@ class ReportExchange:
             return None
 
     async def _handle_request(self, request: web.Request) -> web.Response:
-        report = self.local
+        """A removed host may know this address under another name."""
+        report, has_own_name = self.local, request.match_info["name"] == self._config.name
         if _HOST_CHECK_PARAMETER not in request.query and not self._is_configured_node(request):
-            # A removed host of 0.3.0 would add its outdated hosts as voters, but it waits for another rejoin.
-            report = NodeReport(MemberState.REJOINING)
-        elif request.match_info["name"] != self._config.name:
+            # A removed host of 0.3.0 would add voters and initialize the store, but it waits for these two.
+            report = NodeReport(MemberState.REJOINING, has_pending_restore=True)
+        elif not has_own_name and self._is_configured_node(request):
             raise web.HTTPNotFound
         return web.Response(body=msgspec.json.encode(report), content_type="application/json")
 
