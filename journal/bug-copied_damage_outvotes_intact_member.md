@@ -12,6 +12,6 @@ minutes, so the database's size now bounds the interval.
 
 **Cost.** While members differ, each reads two whole databases, for at most a fifth of the time.
 
-**Limit.** For a key, or a value without a checksum, the quorum still decides. If the last intact member crashes before the repair, it copies the damage.
+**Limit.** Keys and values without a checksum have [their own entry](bug-unchecked_damage_is_copied.md).
 
 **Test.** `test_two_members_with_the_same_corrupt_value_copy_the_intact_one` in `tests/cluster/test_database_damage.py`.

@@ -6,6 +6,6 @@ to the paused node after the request, so the connection looked open, and a relea
 **Fix.** A worker notices its own pauses of over 3 s. For 30 s after one, a release without a token gets 409 if the lease was granted
 after the pause began. A token in the command would not cover other clients, and nodes of 0.3.0 refuse that field.
 
-**Limit.** A suspension that also stops the monotonic clock goes unnoticed. Only `token` covers that.
+**Limit.** A suspension that also stops the monotonic clock has [its own entry](bug-suspended_node_releases_later_quarantine.md).
 
-**Tests.** The last two in `tests/coordinator/test_quarantine_release.py`.
+**Tests.** `test_release_that_may_precede_the_lease_needs_its_token` and the next in `tests/coordinator/test_quarantine_release.py`.

@@ -7,6 +7,6 @@ voter. After a crash within the next 10 s, the quorum did not return.
 
 **Fix.** The list of the node whose member has the quorum decides. Without its report, any voter with another list prevents the rejoin.
 
-**Limit.** A removed host that runs 0.3.0 has no such check, so those 10 s remain for it.
+**Limit.** A removed host that runs 0.3.0 has no such check, so [the nodes tell it to wait](bug-old_removed_host_adds_voters.md).
 
 **Test.** `test_removed_voter_does_not_confirm_the_hosts_of_another` in `tests/cluster/test_removed_hosts.py`.

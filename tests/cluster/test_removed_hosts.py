@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from tests.agent.harness import use_virtual_time
 from tests.cluster.harness import create_node_cluster, wait_until
 from vantra.cluster.certificates import KeyPair, issue_node_certificate
-from vantra.cluster.config import load_node_config
+from vantra.cluster.config import ExternalEtcd, load_node_config
 from vantra.cluster.etcd import host_list
 from vantra.cluster.etcd.history import History
 from vantra.cluster.etcd.recovery_rules import MemberState, NodeReport
@@ -163,3 +163,17 @@ async def test_replaced_host_does_not_initialize_the_store_before_its_restore(tm
             await cluster.wait_for_message(3, "runs no worker")
             await asyncio.sleep(2)
             assert not (await wait_until(lambda: cluster.store.get_range(""))).entries
+
+
+@pytest.mark.xfail(strict=True, reason="removed_host_serves_external_etcd")
+async def test_replaced_host_of_an_external_etcd_runs_no_worker(tmp_path):
+    async with create_node_cluster(tmp_path / "etcd", node_count=1) as etcd:
+        etcd.start_member(0)
+        external = ExternalEtcd(etcd.configs[0].etcd_endpoints, etcd.configs[0].tls)
+        async with create_node_cluster(tmp_path / "nodes", external_etcd=external) as cluster:
+            cluster.start_nodes(2)
+            await cluster.wait_for_message(2, "starting 0 workers")
+            start_copy(cluster, *allocate_addresses(1, cluster.resources))
+            await wait_until(lambda: "worker" in cluster.read_log(3))
+            await asyncio.sleep(2)
+            assert "runs no worker" in cluster.read_log(3)
