@@ -13,7 +13,7 @@ def _find_nearest(path: list[float], value: float) -> float:
 
 
 def is_between(values: Values, start: Values, end: Values) -> bool:
-    return all(_find_nearest([start[name], end[name]], value) == value for name, value in values.items())
+    return all(_find_nearest([start.get(x, end[x]), end[x]], value) == value for x, value in values.items())
 
 
 class RampPath:
