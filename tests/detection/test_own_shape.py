@@ -59,6 +59,23 @@ def test_alternating_responses_of_neighbors_are_not_an_own_oscillation():
         assert learn_own_shape(known, times, values, pulses[:2], pulses[2:], TRIAL_SECONDS, 0.0) == known
 
 
+@pytest.mark.xfail(strict=True, reason="imprecise_own_shape_missizes")
+def test_slow_response_of_a_strong_neighbor_is_not_learned_as_an_own_shape():
+    """The readings are from a first hold, with a neighbor's effects of -1,000 at once and of 3,000 slowly."""
+    values = np.fromstring(
+        "317 271 -762 -797 -821 -846 -867 -886 -898 -912 -924 -935 57 -252 -258 -263 -267 -273 -276 -278 "
+        "-280 -283 -287 12 16 13 13 12 12 11 8 7 6 7 3 209 580 902 1182 1424 1633 1816 1972 2109 2229 2125 "
+        "2141 1896 1683 1500 1340 1202 1081 976 887 808 442 382 332 288 248 216 186 164 140 121 106 91 80",
+        sep=" ",
+    )
+    own = TRIAL_SECONDS * np.array([[13, 23], [46, 56]])
+    others = TRIAL_SECONDS * np.array([[2, 12], [24, 34], [35, 45], [57, 67]])
+    known = OwnLag(Lag(4.5), 0.18, is_verified=True)
+    for seed in range(10):
+        noisy = values + np.random.default_rng(seed).normal(0, 0.3, len(values))
+        assert learn_own_shape(known, TIMES[: len(values)], noisy, own, others, TRIAL_SECONDS, 0.0) == known
+
+
 def test_first_order_hold_discards_a_shape():
     known = OwnLag(Lag(0.0), 0.05, is_verified=True, shape=StepResponse(60.0, lagged_fraction=-2.0))
     own = learn_from_hold(known, compute_first_order_response, compute_first_order_response, 0)
@@ -82,6 +99,14 @@ def test_effect_is_the_steady_state_change(name):
     verdicts = sweep.run_rounds()
     effects = {pair: abs(verdict.effect) * verdict.coupled for pair, verdict in verdicts.items()}
     assert effects == pytest.approx(gains, rel=0.25)
+
+
+@pytest.mark.parametrize("seed", [4, 5])
+@pytest.mark.xfail(strict=True, reason="imprecise_own_shape_missizes")
+def test_inverse_response_is_not_sized_as_a_delayed_one(seed):
+    sweep, gains = create_sweep([STEP_RESPONSES["inverse"]] * 2, seed, loop_ids="abcd")
+    effects = {pair: abs(verdict.effect) * verdict.coupled for pair, verdict in sweep.run_rounds().items()}
+    assert effects == pytest.approx(gains, rel=0.15)
 
 
 @pytest.mark.parametrize("name", ["rejected", "inverse"])
