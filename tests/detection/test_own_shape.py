@@ -59,7 +59,6 @@ def test_alternating_responses_of_neighbors_are_not_an_own_oscillation():
         assert learn_own_shape(known, times, values, pulses[:2], pulses[2:], TRIAL_SECONDS, 0.0) == known
 
 
-@pytest.mark.xfail(strict=True, reason="imprecise_own_shape_missizes")
 def test_slow_response_of_a_strong_neighbor_is_not_learned_as_an_own_shape():
     """The readings are from a first hold, with a neighbor's effects of -1,000 at once and of 3,000 slowly."""
     values = np.fromstring(
@@ -87,13 +86,7 @@ def test_approximation_of_a_first_order_response_is_its_lag():
     assert (lag.time_constant, lag.delay) == pytest.approx((60, 20), abs=0.5)
 
 
-@pytest.mark.parametrize(
-    "name",
-    [
-        pytest.param("rejected", marks=pytest.mark.xfail(strict=True, reason="imprecise_own_shape_missizes")),
-        "inverse",
-    ],
-)
+@pytest.mark.parametrize("name", ["rejected", "inverse"])
 def test_effect_is_the_steady_state_change(name):
     sweep, gains = create_sweep([STEP_RESPONSES[name]] * 2, 0, loop_ids="abcd")
     verdicts = sweep.run_rounds()
@@ -102,7 +95,6 @@ def test_effect_is_the_steady_state_change(name):
 
 
 @pytest.mark.parametrize("seed", [4, 5])
-@pytest.mark.xfail(strict=True, reason="imprecise_own_shape_missizes")
 def test_inverse_response_is_not_sized_as_a_delayed_one(seed):
     sweep, gains = create_sweep([STEP_RESPONSES["inverse"]] * 2, seed, loop_ids="abcd")
     effects = {pair: abs(verdict.effect) * verdict.coupled for pair, verdict in sweep.run_rounds().items()}

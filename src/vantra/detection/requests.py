@@ -15,6 +15,7 @@ from vantra.detection.inference.bursts import list_burst_senders
 from vantra.detection.inference.neighbors import is_survey_due
 from vantra.detection.inference.noise_unit import MIN_DIFFERENCE_COUNT
 from vantra.detection.inference.screening import compute_first_deficit
+from vantra.detection.inference.sizing import has_imprecise_shape
 from vantra.detection.inference.washout import (
     compute_screening_washout,
     compute_train_washout,
@@ -107,7 +108,8 @@ def select_unsized_tests(ledger: Ledger) -> dict[int, Suspect]:
             if len(rows):
                 # The clearest probe shows the lag of all, but each has its own rounding error.
                 best = (errors if channel.model.sensor.is_coarse else tests["score"][rows]).argmax()
-                if errors[best] > MAX_RELATIVE_ERROR:
+                is_extrapolated = has_imprecise_shape(channel.model.own_lag) and not pair.sizing_count
+                if errors[best] > MAX_RELATIVE_ERROR or is_extrapolated:
                     unsized[sender] = Suspect(index, int(rows[best]))
     return unsized
 

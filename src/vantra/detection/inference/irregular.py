@@ -183,6 +183,8 @@ class ProbeAnalysis:
         amplitudes = model.fit_amplitudes(shape)
         # A delay, or a level that never falls, also explains the looks in which a response was not active.
         gain = min(gain, model.compute_intermittent_cost(self.sender_shape) - float(amplitudes.costs[0]))
+        if own_shape := self.channel.model.own_lag.shape:  # `sender_shape` only approximates it.
+            gain = min(gain, model.compute_step_cost(own_shape) - float(amplitudes.costs[0]))
         if amplitudes.gains.sum() < SHAPE_PENALTY:
             return None, 0.0
         if gain <= penalty or not self.is_repeated(model, shape):

@@ -2,7 +2,7 @@
 
 import itertools
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -13,6 +13,7 @@ from vantra.detection.signal.probe_shape import compute_shape_responses
 from vantra.detection.signal.regression import MIN_RESPONSE_RATE, SegmentFit
 from vantra.detection.signal.responses import MAX_LONG_DELAY_TRIALS
 from vantra.detection.signal.spread import NEUTRAL_FRACTION
+from vantra.detection.signal.step_response import StepResponse
 from vantra.experiment.lag import FloatArray
 
 # In trials. A hold of the default length shows the end of no longer release.
@@ -111,9 +112,13 @@ class MeanModel:
         self._range = max(float(np.ptp(fit.design.values)) * fit.design.scale for fit in fits) + 1e-30
 
     def _compute_products(self, shapes: FloatArray) -> _Products:
+        return self._multiply_responses(compute_shape_responses(x.times, x.edges, shapes) for x in self.parts)
+
+    def _multiply_responses(self, responses: Iterable[tuple[FloatArray, FloatArray]]) -> _Products:
+        """`responses` has a result of `compute_shape_responses` for each segment."""
         rows = []
-        for part in self.parts:
-            x, h = map(part.transform_series, compute_shape_responses(part.times, part.edges, shapes))
+        for part, columns in zip(self.parts, responses, strict=True):
+            x, h = map(part.transform_series, columns)
             squares = (np.einsum("ij,ij->j", *pair) for pair in ((x, x), (x, h), (h, h)))
             y = part.values
             rows.append((*squares, y @ x, y @ h, np.full(x.shape[1], y @ y)))
@@ -155,6 +160,17 @@ class MeanModel:
 
     def compute_costs(self, shapes: FloatArray) -> FloatArray:
         return self.fit_amplitudes(shapes).costs
+
+    def compute_step_cost(self, step: StepResponse) -> float:
+        """Return the cost of a linear response with the shape of `step`."""
+        responses = (
+            (
+                step.compute_values(x.times[:, None, None] - x.edges).sum(axis=1) @ np.array([[1.0], [-1.0]]),
+                1 - step.compute_values(x.times[:, None]),
+            )
+            for x in self.parts
+        )
+        return float(self._solve_products(self._multiply_responses(responses))[0].costs[0])
 
     def compute_intermittent_cost(self, shape: FloatArray) -> float:
         """Return the cost of `shape` with a free amplitude in each segment, by Akaike's criterion."""

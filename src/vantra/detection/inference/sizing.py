@@ -9,9 +9,11 @@ from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 from scipy.special import logsumexp, ndtr, ndtri, softmax
 
 from vantra.detection.channel import CERTAIN_SCORE, VISIBLE_SCORE, ChannelState
+from vantra.detection.signal.own_lag import OwnLag
 from vantra.detection.signal.pooling import TUNER_MEAN_FRACTION, LookEquations
 from vantra.detection.signal.regression import SegmentFit
 from vantra.detection.signal.step_response import StepResponse
@@ -40,6 +42,11 @@ ZOOM_FACTOR = 2.5
 MAX_GRID_COUNT = 6
 MAX_SCORE = 1e4  # No plant fits a lag more precisely, and rounding errors would dominate.
 NEGLIGIBLE_PROBABILITY = 1e-4
+# Beyond this error of the own shape's gain, a train with pulses of this many time constants measures the
+# steady state itself. Three errors then stay within the eighth to which trains size an effect.
+MAX_SHAPE_ERROR = 0.04
+STEADY_TIME_CONSTANTS = 3.0
+_GAIN_SCORES = np.array([0, -0.7, 0.7, -1.4, 1.4, -2.1, 2.1, -2.8, 2.8])  # Of the variants of an own shape.
 _QUANTILES = ndtri((np.arange(60) + 0.5) / 60)  # Equally likely values of a standard normal variable.
 
 
@@ -227,6 +234,20 @@ def compute_error_factor(time_constant: float, trial_seconds: float) -> float:
     return float(np.interp(slowness, (0, 1), NOISE_ERROR_FACTORS))
 
 
+def has_imprecise_shape(own: OwnLag) -> bool:
+    """Return whether the own pulses have shown an immediate part, but only roughly the level after it."""
+    return bool(own.shape and own.shape.lagged_fraction != 1 and own.error > MAX_SHAPE_ERROR)
+
+
+def _list_own_shapes(own: OwnLag) -> list[tuple[StepResponse | None, float]]:
+    """Return the own shape, then variants with the same immediate part, each with its probability."""
+    if not (own.shape and has_imprecise_shape(own)):
+        return [(own.shape, 1.0)]
+    fractions = 1 - (1 - own.shape.lagged_fraction) * np.exp(own.error * _GAIN_SCORES)
+    shapes = (replace(own.shape, lagged_fraction=x) for x in fractions.tolist())
+    return list(zip(shapes, softmax(-(_GAIN_SCORES**2) / 2).tolist(), strict=True))
+
+
 def size_response(
     channel: ChannelState,
     fits: Sequence[SegmentFit],
@@ -245,15 +266,17 @@ def size_response(
     fits = [fit for fit, x in zip(fits, is_used, strict=True) if x]
     weights = weights[is_used] * min(MAX_SCORE / score, 1.0) ** 2
     sizer, own_lag = _Sizer(channel, fits, weights, sender, len(sizes)), channel.own_lag
-    own = sizer.solve_single_lags(
-        np.array([(own_lag.time_constant, own_lag.delay)]),
-        sizes,
-        OWN_LAG_PROBABILITY,
-        channel.model.own_lag.shape,
-    )
-    single = _Shapes(*map(np.concatenate, zip(own, sizer.fit_single_lags(start, sizes), strict=True)))
+    own = [
+        sizer.solve_single_lags(
+            np.array([(own_lag.time_constant, own_lag.delay)]), sizes, OWN_LAG_PROBABILITY * weight, shape
+        )
+        for shape, weight in _list_own_shapes(channel.model.own_lag)
+    ]
+    single = _Shapes(*map(np.concatenate, zip(*own, sizer.fit_single_lags(start, sizes), strict=True)))
     posterior = single.log_likelihoods + single.log_priors
+    own_best = int(posterior[: len(own)].argmax())
     best = int(posterior.argmax())
+    best = own_best if logsumexp(posterior[: len(own)]) >= posterior[best] else best
     lag = Lag(*single.lags[best, 0].tolist())
     # The best lag stands for all of them, so a slow part has the odds of its prior times what it gains there.
     total = float(logsumexp(posterior))
@@ -263,7 +286,9 @@ def size_response(
     slow_probabilities = probabilities[len(single.lags) :]
     if not is_confirmed:
         probabilities = np.append(softmax(posterior), np.zeros(len(slow.lags)))
-    error_probabilities = np.append(OWN_LAG_ERROR_WEIGHT * probabilities[0], probabilities[1:])
+    error_probabilities = np.append(
+        OWN_LAG_ERROR_WEIGHT * probabilities[: len(own)], probabilities[len(own) :]
+    )
     is_kept = probabilities > NEGLIGIBLE_PROBABILITY
     means, variances = (np.concatenate(x)[is_kept].T for x in zip(single[3:], slow[3:], strict=True))
     scores = np.abs(single.effects[best]) / np.sqrt(single.variances[best])
@@ -286,14 +311,14 @@ def size_response(
     # Averaging leaves this part of a rounding error: the first harmonic of its sawtooth, damped by the noise.
     sensor = channel.model.sensor
     errors = np.hypot(errors, sensor.quantum / math.pi * math.exp(-2 * (math.pi * sensor.dither) ** 2))
-    if (
-        shape := channel.model.own_lag.shape
-    ):  # The mixture has no neighboring shapes that represent its error.
+    if (shape := channel.model.own_lag.shape) and len(own) > 1:
+        slow_seconds = max(slow_seconds, shape.window_seconds + STEADY_TIME_CONSTANTS * shape.time_constant)
+    elif shape:  # The mixture has no variants that represent its error.
         errors = np.hypot(errors, probabilities[0] * channel.model.own_lag.error * effects)
         slow_seconds = slow_seconds or shape.window_seconds + shape.time_constant
     return SizedResponse(
         lag,
-        float(single.log_likelihoods[best] - single.log_likelihoods[0]),
+        float(single.log_likelihoods[best] - single.log_likelihoods[own_best]),
         slow_seconds,
         effects,
         errors * compute_error_factor(lag.time_constant, channel.trial_seconds),

@@ -31,6 +31,7 @@ SHAPE_PENALTY = 15.0
 TIE_LOG_LIKELIHOOD = 2.0  # Within two standard errors, the earlier of `_FAMILIES` is selected.
 MAX_CORRELATION = 0.95  # At 1, whitening would remove the level's column.
 MAX_GAIN_ERROR = 0.5  # Beyond this, the steady-state gain is within two errors of zero.
+MIN_READ_TIME_CONSTANTS = 2.0  # After the first own edge. A decay then has a seventh of its size left.
 REFERENCE_COUNT = 8  # Readings before the first own pulse.
 MIN_READING_COUNT, MAX_READING_COUNT = 24, 160
 MIN_RELATIVE_DEVIATION = 1e-3  # Of the readings' range. A smaller misfit changes no result.
@@ -234,7 +235,9 @@ class _Regression:
             np.array([(solve_point(point + x)[0] - gains) @ gains / norm for x in 1e-4 * np.eye(len(point))])
             / 1e-4
         )
-        if (quality := self.compute_quality(shape)) < MIN_QUALITY:
+        # The error is that of a linearized fit, which does not hold for a decay whose end is not read.
+        is_unbounded = MIN_READ_TIME_CONSTANTS * shape.time_constant > self.times[-1] - self.pulses[1, 1]
+        if (quality := self.compute_quality(shape)) < MIN_QUALITY or is_unbounded:
             return _Fit(shape, score, math.inf)
         error = math.sqrt(abs(slopes @ np.linalg.solve(information, slopes)))
         return _Fit(shape, score, math.hypot(error, 3 / quality))  # The second is that of a first-order lag.
