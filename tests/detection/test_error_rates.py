@@ -281,12 +281,7 @@ def test_sparse_readings_do_not_clear_couplings():
     assert not exceeds_rate(sum(not verdict.coupled for verdict in verdicts.values()), 8 * 7, 0.1)
 
 
-WITHDRAWS_CLEARANCE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="garbage_readings_clear_pairs"
-)
-
-
-@pytest.mark.parametrize("seed", [*range(5), pytest.param(5, marks=WITHDRAWS_CLEARANCE), *range(6, 10)])
+@pytest.mark.parametrize("seed", range(10))
 def test_corrupt_readings_cause_no_error_and_no_invalid_number(seed):
     rng = random.Random(seed)
     kind = rng.choice(list(SIGNAL_KINDS.values()))

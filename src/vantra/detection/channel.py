@@ -258,13 +258,18 @@ class ChannelState:
 
     def restart_measurement(self) -> None:
         """Forget the readings, and all that was learned from them in the channel's unit."""
-        model, sensor = self.model, self.model.sensor
+        sensor = self.model.sensor
+        self.discard_segments()
+        self.model.sensor = Sensor(
+            period_seconds=sensor.period_seconds, gain_change_count=sensor.gain_change_count + 1
+        )
+
+    def discard_segments(self) -> None:
+        """Forget the readings, and the tests, noise and responses that were fitted to them."""
+        model = self.model
         senders = {sender for segment in model.segments for sender in segment.list_measured_senders()}
         self.reset_tests(np.isin(self.tests["sender"], list(senders)))
         model.segments, model.noise, model.gains, model.survey = [], NoiseModel(), b"", b""
-        model.sensor = Sensor(
-            period_seconds=sensor.period_seconds, gain_change_count=sensor.gain_change_count + 1
-        )
         model.neighbors = {
             sender: Neighbor(x.lag, is_confirmed=x.is_confirmed, previous_effects=x.previous_effects)
             for sender, x in model.neighbors.items()

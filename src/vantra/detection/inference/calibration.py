@@ -16,7 +16,6 @@ from vantra.detection.signal.regression import SegmentFit
 
 # The spectrum is fitted to about this many readings.
 MAX_SPECTRUM_COUNT = 1200
-MIN_RELATIVE_NOISE = 1e-4  # Of a channel's responses, whose lags are fitted no more precisely.
 # Between its spikes a channel may be constant. No reading is trusted beyond this fraction of the noise unit.
 MIN_SCALE_FRACTION = 0.4
 
@@ -62,12 +61,7 @@ def update_noise(channel: ChannelState, fits: Sequence[SegmentFit], raw_scale: R
     scale = math.sqrt(variances @ counts / counts.sum())
     if channel.is_calibrated and not sensor_model.is_coarse:
         scale = min(scale, 1.25 * noise.unit)
-    # A noiseless channel is as noisy as the rounding of its responses. A few glitches do not count as those.
-    ranges = (np.sort(np.abs(fit.design.values))[-3] * fit.design.scale for fit in fits)
-    sizes = [min(filter(None, ranges), default=0.0), *(x.size for x in channel.model.neighbors.values())]
-    # Only a channel with noise has isolated values, and any of those can pass for a response.
-    has_noise |= bool(sensor_model.isolated_values)
-    floor = max(compute_min_scale(channel), 0.0 if has_noise else MIN_RELATIVE_NOISE * max(sizes))
+    floor = compute_min_scale(channel)
     noise.scale = float(max(scale, MIN_SCALE_FRACTION * noise.unit, floor))
     noise.unit = float(max(noise.unit, floor * 3 / math.sqrt(12)))
     if sensor_model.is_event_count:

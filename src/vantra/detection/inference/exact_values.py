@@ -8,12 +8,14 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from vantra.detection.channel import ChannelState
-from vantra.detection.evidence import EXPLORER_DTYPE, MIN_READING_COUNT, Segment
+from vantra.detection.evidence import EXPLORER_DTYPE, MIN_READING_COUNT, PULSE_DTYPE, Segment
 from vantra.detection.inference.phases import CompletedPush
 from vantra.detection.signal import error_codes, events
 from vantra.detection.signal.error_codes import Causes, HoldValues
 from vantra.detection.signal.event_rates import RateChange, RateScorer
+from vantra.detection.signal.frequent_values import find_frequent_values
 from vantra.detection.signal.responses import MAX_EXCESS_DELAY_TRIALS, MAX_LONG_DELAY_TRIALS
+from vantra.detection.signal.sensor import MIN_SPONTANEOUS_COUNT
 from vantra.experiment.lag import FloatArray
 
 STORED_PRECISION = 2.0**-23  # Of a stored reading, relative to its distance from its segment's baseline.
@@ -61,6 +63,14 @@ def _load_values(segment: Segment) -> HoldValues:
 
 def _mark_values(segment: Segment, values: Iterable[float]) -> NDArray[np.bool_]:
     return np.asarray(_load_values(segment).mark_value(np.array(list(values))[:, None]).any(axis=0))
+
+
+def list_operating_segments(channel: ChannelState) -> list[Segment]:
+    """Return the segments without their isolated values, except for those that have no other reading."""
+    if not (values := channel.model.sensor.isolated_values):
+        return channel.model.segments
+    segments = (x.select_readings(~_mark_values(x, values)) for x in channel.model.segments)
+    return [x for x in segments if x.reading_count]
 
 
 def mark_isolated_readings(channel: ChannelState, segment: Segment, times: FloatArray) -> NDArray[np.bool_]:
@@ -149,11 +159,31 @@ def restore_caused_values(channel: ChannelState) -> bool:
     return bool(caused)
 
 
+def _mark_neutral_times(times: FloatArray, starts: FloatArray, ends: FloatArray) -> NDArray[np.bool_]:
+    return np.asarray(np.sort(starts).searchsorted(times) == np.sort(ends).searchsorted(times))
+
+
+def _learn_frequent_values(channel: ChannelState, values: FloatArray, is_neutral: NDArray[np.bool_]) -> None:
+    sensor, holds = channel.model.sensor, [(HoldValues(values), is_neutral)]
+    for segment in channel.model.segments:
+        pulses, times = np.frombuffer(segment.pulses, PULSE_DTYPE), segment.get_readings()[0]
+        holds.append((_load_values(segment), _mark_neutral_times(times, pulses["start"], pulses["end"])))
+    known = sensor.isolated_values
+    for value, is_code in find_frequent_values(holds).items():
+        known[value] = max(known.get(value, 0), MIN_SPONTANEOUS_COUNT * is_code)
+
+
 def _drop_stored_codes(channel: ChannelState) -> None:
     """Remove the error codes from the segments, and outdate what was fitted with them."""
     model = channel.model
     codes = model.sensor.list_error_codes()
-    if any(_mark_values(segment, codes).any() for segment in model.segments):
+    if model.sensor.idle_value in codes:
+        model.sensor.idle_value = None
+    fractions = [_mark_values(segment, codes).mean() for segment in model.segments]
+    if max(fractions, default=0.0) > error_codes.FREQUENT_FRACTION:
+        # The codes have passed for that hold's level and noise, so no test or scale of theirs may remain.
+        channel.discard_segments()
+    if any(fractions):
         segments = (_drop_codes(x, codes) for x in model.segments)
         model.segments = [segment for segment in segments if segment.reading_count >= MIN_READING_COUNT]
         model.sensor.quantum, model.sensor.is_continuous = 0.0, False  # A code need not lie on the lattice.
@@ -188,9 +218,11 @@ def ingest_exact_values(
             list_explorers(),
         )
 
+    starts, ends = np.array([x[1:] for x in list_pulses()]).reshape(-1, 2).T
+    is_neutral = _mark_neutral_times(times, starts, ends)
     if not values.all():
-        starts, ends = np.sort(np.array([x[1:] for x in list_pulses()]).reshape(-1, 2), axis=0).T
-        error_codes.update_off_state(sensor, values, starts.searchsorted(times) == ends.searchsorted(times))
+        error_codes.update_off_state(sensor, values, is_neutral)
+    _learn_frequent_values(channel, values, is_neutral)
     error_codes.update_isolated_values(
         sensor, values, map(_load_values, channel.model.segments), describe_causes
     )

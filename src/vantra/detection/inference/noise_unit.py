@@ -17,7 +17,7 @@ from vantra.detection.inference.coincidence import mark_abrupt_changes
 from vantra.detection.inference.exact_values import mark_isolated_readings
 from vantra.detection.inference.imitation import is_replicated
 from vantra.detection.inference.neighbors import list_curves
-from vantra.detection.inference.raw_scale import MAX_CALM_RATIO, RawScale, compute_noiseless_scale
+from vantra.detection.inference.raw_scale import MAX_CALM_RATIO, RawScale, bound_operating_unit, is_unverified_lattice
 from vantra.detection.signal import sensor, survey
 from vantra.detection.signal.design import EXPLORATION_VARIANCE, MIN_CURVE_ERROR, compute_median
 from vantra.detection.signal.kalman import MEDIAN_DEVIATION
@@ -271,6 +271,7 @@ def _collect_differences(
         index_offset += len(residuals)
         rows = np.diff(residuals), hidden, indexes, activities, _compute_edge_activity(fit)[1:]
         changes.append(np.array(rows, float)[:, is_usable])
+        is_quiet &= not is_unverified_lattice(channel, fit.segment)
         marks.append((is_quiet[:, 1:] & is_quiet[:, :-1])[:, is_usable])
         if channel.model.sensor.quantum:
             values = design.values + design.subtracted
@@ -348,9 +349,10 @@ def update_unit(channel: ChannelState, fits: Sequence[SegmentFit], raw_scale: Ra
     if noise.unit > MAX_CALM_RATIO * raw_scale.calm_scale:  # The excess consists of responses.
         noise.unit = raw_scale.calm_scale
         noise.difference_count = max(noise.difference_count, MIN_DIFFERENCE_COUNT)
+    if noise.unit > MAX_CALM_RATIO * (operating_unit := bound_operating_unit(channel)):
+        noise.unit = operating_unit
     if is_calibrated:
         _limit_unit(channel, fits)
-    noise.unit = max(noise.unit, compute_noiseless_scale(channel))
     if quantum := sensor_model.quantum:
         sensor_model.dither = sensor.estimate_dither(quantum, series, noise.unit)
         if sensor_model.is_coarse:

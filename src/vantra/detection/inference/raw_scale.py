@@ -11,7 +11,9 @@ from numpy.typing import NDArray
 
 from vantra.detection.channel import ChannelState
 from vantra.detection.evidence import EXPLORER_DTYPE, PULSE_DTYPE, Segment
+from vantra.detection.inference.exact_values import list_operating_segments
 from vantra.detection.signal.design import compute_median
+from vantra.detection.signal.frequent_values import DOMINANT_FRACTION
 from vantra.detection.signal.kalman import MEDIAN_DEVIATION
 from vantra.detection.signal.noise import estimate_unit
 from vantra.experiment.lag import FloatArray
@@ -28,7 +30,10 @@ MIN_REVERSAL_FRACTION = 1 / 6
 MIN_PAIR_COUNT = 8  # Of consecutive changes while all neighbors held.
 MAX_ROUNDING_FRACTION = 1e-9  # Of the readings' range. Smaller reversals are rounding errors.
 MIN_MISFIT_FRACTION = 2e-6  # Of that range. Readings and their times are stored with 32 bits.
-MAX_RANGE_RATIO = 10.0  # Of the level. A wider range may be that of an error code, which hides the noise.
+MIN_RELATIVE_NOISE = 1e-4  # Of a channel's responses, whose lags are fitted no more precisely.
+# Of the level or the narrowest range. A wider range may be that of an error code, which hides the noise.
+MAX_RANGE_RATIO = 10.0
+MAX_STEP_ERROR = 0.05  # Between equal steps of a quantized sensor, whose readings may be rounded for display.
 MAX_CALM_RATIO = 1.5  # Two standard errors of `RawScale.calm_scale`, which rests on 20 changes or more.
 SETTLING_TRIALS = 40  # The remainder of a washout then has `PRECISE_COUNT` changes.
 # The medians of two sets of this many normal changes differ by this factor less than once in a million.
@@ -49,15 +54,17 @@ class RawScale(NamedTuple):
 def compute_min_scale(channel: ChannelState) -> float:
     """A change of one quantum must not pass for a spike, nor a rounding error for a response."""
     scale = max(channel.model.sensor.quantum / 3, MIN_RELATIVE_SCALE * _compute_level(channel), 1e-15)
-    return max(scale, compute_noiseless_scale(channel))
+    return max(scale, _compute_noiseless_scale(channel))
 
 
-def compute_noiseless_scale(channel: ChannelState) -> float:
+def _compute_noiseless_scale(channel: ChannelState) -> float:
     """Return the precision of a fit if the channel has no noise, and else 0.
 
     At the end of a washout, such a channel's changes are far smaller than the misfit of any response.
     """
-    scale = MIN_MISFIT_FRACTION * min(_compute_range(channel), MAX_RANGE_RATIO * _compute_level(channel))
+    narrowest, widest = _compute_ranges(channel)
+    size = max([narrowest, *(min(x.size, widest) for x in channel.model.neighbors.values())])
+    scale = max(MIN_RELATIVE_NOISE * size, MIN_MISFIT_FRACTION * widest)
     is_relevant = channel.model.noise.unit < MAX_SCALE_RATIO * scale
     return scale if is_relevant and not _has_noise(channel) else 0.0
 
@@ -67,12 +74,20 @@ def _compute_level(channel: ChannelState) -> float:
     return min(abs(x.baseline) for x in channel.model.segments)
 
 
-def _compute_range(channel: ChannelState) -> float:
-    return max(float(np.ptp(x.get_readings()[1])) for x in channel.model.segments)
+def _compute_ranges(channel: ChannelState) -> tuple[float, float]:
+    """Return the narrowest nonzero range of a hold, without two glitches, and the widest plausible one."""
+    holds = [x.get_readings()[1] for x in list_operating_segments(channel)]
+    narrowest = min(filter(None, (float(np.sort(np.abs(x))[-3:][0]) for x in holds)), default=0.0)
+    widest = max((float(np.ptp(x)) for x in holds), default=0.0)
+    return narrowest, min(widest, MAX_RANGE_RATIO * max(_compute_level(channel), narrowest))
+
+
+def _estimate_median_scale(changes: FloatArray) -> float:
+    return compute_median(np.abs(changes)) / MEDIAN_DEVIATION / math.sqrt(2)
 
 
 def estimate_scale(channel: ChannelState, changes: FloatArray) -> float:
-    return max(compute_median(np.abs(changes)) / MEDIAN_DEVIATION / math.sqrt(2), compute_min_scale(channel))
+    return max(_estimate_median_scale(changes), compute_min_scale(channel))
 
 
 def _mark_undisturbed_changes(segment: Segment) -> tuple[FloatArray, NDArray[np.bool_]]:
@@ -106,19 +121,36 @@ def _has_noise(channel: ChannelState) -> bool:
     """Return whether the readings often reverse their direction while nothing moves. No decay does."""
     pairs = _list_pairs(channel)
     held = pairs[1] if pairs[1].shape[1] >= MIN_PAIR_COUNT else pairs[0]
-    limit = MAX_ROUNDING_FRACTION * _compute_range(channel)
+    limit = MAX_ROUNDING_FRACTION * _compute_ranges(channel)[1]
     return bool((held[0] * held[1] < -(limit**2)).sum() >= max(held.shape[1] * MIN_REVERSAL_FRACTION, 1))
+
+
+def is_unverified_lattice(channel: ChannelState, segment: Segment) -> bool:
+    """Return whether the readings alternate between two values, by a step that no other hold shows.
+
+    The two may be error codes as well as the levels of a quantized sensor.
+    """
+    values, counts = np.unique(segment.get_readings()[1], return_counts=True)
+    indexes = counts.argsort()[-2:]
+    if counts[indexes].sum() <= DOMINANT_FRACTION * counts.sum() or not (step := np.ptp(values[indexes])):
+        return False
+
+    def count_steps(other: Segment) -> int:
+        return int((np.abs(np.abs(_list_undisturbed_changes(other)[0]) / step - 1) < MAX_STEP_ERROR).sum())
+
+    others = (x for x in channel.model.segments if x.start != segment.start)
+    return count_steps(segment) >= MIN_CHANGE_COUNT and not any(map(count_steps, others))
 
 
 def _estimate_decay_scale(channel: ChannelState, min_count: int) -> float:
     """Return the scale of what a decay leaves of the changes; infinite with fewer than `min_count`."""
     scales = (
-        estimate_scale(channel, pairs[1] - decay * pairs[0])
+        _estimate_median_scale(pairs[1] - decay * pairs[0])
         for pairs in _list_pairs(channel)[:2]
         if pairs.shape[1] >= min_count
         for decay in _DECAYS
     )
-    return min(scales, default=math.inf)
+    return max(min(scales, default=math.inf), compute_min_scale(channel))
 
 
 def _list_settled_changes(channel: ChannelState, segment: Segment) -> FloatArray:
@@ -137,6 +169,16 @@ def measure_settled_scale(channel: ChannelState) -> float:
     if len(changes) < PRECISE_COUNT:
         return math.inf
     return max(estimate_unit(changes), compute_min_scale(channel))
+
+
+def bound_operating_unit(channel: ChannelState) -> float:
+    """Return the unit of the raw changes between edges, without isolated values; infinite if there are none.
+
+    The fit of a large isolated value also distorts the residuals of the other readings.
+    """
+    segments = list_operating_segments(channel) if channel.model.sensor.isolated_values else []
+    changes = np.concatenate([np.empty(0), *(_list_undisturbed_changes(x)[0] for x in segments)])
+    return (len(changes) >= MIN_CHANGE_COUNT and estimate_unit(changes)) or math.inf
 
 
 def measure_raw_scale(channel: ChannelState) -> RawScale:

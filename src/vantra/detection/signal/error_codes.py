@@ -49,7 +49,7 @@ class Causes(NamedTuple):
     held_span: NDArray[np.intp]  # The start and the end of the readings that no exploration reaches.
 
 
-def _list_runs(is_marked: NDArray[np.bool_]) -> NDArray[np.intp]:
+def list_runs(is_marked: NDArray[np.bool_]) -> NDArray[np.intp]:
     """Return rows of the start index and the end index."""
     return np.flatnonzero(np.diff(is_marked, prepend=False, append=False)).reshape(-1, 2)
 
@@ -61,7 +61,7 @@ def _match_runs(runs: NDArray[np.intp], pulses: NDArray[np.intp]) -> NDArray[np.
 
 
 def _count_spontaneous_runs(is_marked: NDArray[np.bool_], causes: Causes) -> int:
-    runs, ends, (first, last) = _list_runs(is_marked), causes.pulses[:, 1], causes.held_span
+    runs, ends, (first, last) = list_runs(is_marked), causes.pulses[:, 1], causes.held_span
     # A slow response may reach the value only at the end of its pulse.
     is_caused = _match_runs(runs, causes.pulses) | (runs[:, :1] < ends) & (runs[:, 1:] >= ends)
     return int(((runs[:, 0] >= first) & (runs[:, 1] < last) & ~is_caused.any(axis=1)).sum())
@@ -95,7 +95,7 @@ def _is_isolated(holds: Sequence[HoldValues], value: float, quantum: float) -> b
     """Return whether `value` has abrupt runs, and more than the density of the values near it explains."""
     marks, newest = [hold.mark_value(value) for hold in holds], holds[-1].values
     is_marked, values = np.concatenate(marks), np.concatenate([hold.values for hold in holds])
-    others, changes, run_count = values[~is_marked], np.abs(np.diff(values)), len(_list_runs(is_marked))
+    others, changes, run_count = values[~is_marked], np.abs(np.diff(values)), len(list_runs(is_marked))
     if run_count < 2 or 2 * len(others) <= len(values) + 1:  # The value of most readings is the idle value.
         return False
     usual_change = np.median(changes[~is_marked[1:] & ~is_marked[:-1]])
@@ -125,7 +125,7 @@ def _list_clusters(values: FloatArray) -> list[FloatArray]:
 
 def _count_unmatched_runs(is_marked: NDArray[np.bool_], pulses: NDArray[np.intp]) -> int:
     """Count the whole runs that differ in length from every earlier pulse, unlike an abrupt response."""
-    runs = _list_runs(is_marked)
+    runs = list_runs(is_marked)
     runs = runs[(runs[:, 0] > 0) & (runs[:, 1] < len(is_marked))]
     is_matched = (runs[:, :1] >= pulses[:, 0]) & (np.abs(np.diff(runs) - (pulses[:, 1] - pulses[:, 0])) <= 1)
     return int((~is_matched.any(axis=1)).sum())
@@ -147,7 +147,7 @@ def _count_cluster_runs(
     if len(others) < MIN_OPERATING_COUNT or not (usual_change := float(np.median(np.abs(np.diff(others))))):
         return None
     gap = float(np.abs(others[:, None] - cluster).min())
-    if gap < MIN_CLUSTER_GAP * usual_change or len(_list_runs(is_marked)) < 2:
+    if gap < MIN_CLUSTER_GAP * usual_change or len(list_runs(is_marked)) < 2:
         return None
     # A real level carries the channel's noise, and a real spike varies in its size.
     width = float(np.ptp(cluster) + np.diff(np.unique(others)).min())
@@ -204,6 +204,6 @@ def update_isolated_values(
 def mark_unusable_readings(sensor: Sensor, values: FloatArray, causes: Causes) -> NDArray[np.bool_]:
     """Mark the error codes, and each pulse whose response one of them may be, so that it clears nothing."""
     is_unusable, pulses = np.isin(values, sensor.list_error_codes()), causes.pulses
-    for start, end, _ in pulses[_match_runs(_list_runs(is_unusable), pulses).any(axis=0)].tolist():
+    for start, end, _ in pulses[_match_runs(list_runs(is_unusable), pulses).any(axis=0)].tolist():
         is_unusable[start:end] = True
     return is_unusable

@@ -22,6 +22,7 @@ _STEPS = np.arange(-2, 3)
 _DIVISORS = np.arange(1.0, 201.0)[:, None]
 # An error count rests at 0 and a success ratio at 1. Each has the direction in which events move it.
 BOUNDS = ((0.0, 1), (1.0, -1))
+MAX_RELATIVE_RANGE = 1e3  # Of the median value. A wider range is that of a glitch.
 MIN_SPONTANEOUS_COUNT = 2  # Of `Sensor.isolated_values`, from which a value is an error code.
 
 
@@ -89,9 +90,12 @@ def _find_run_starts(values: FloatArray) -> NDArray[np.intp]:
 
 def update_resolution(sensor: Sensor, values: FloatArray) -> None:
     """Learn the quantum from finite `values` that repeat and lie on a lattice, and the idle value."""
-    ordered = np.sort(values)
-    gaps = ordered[1:] - ordered[:-1]
-    gaps = gaps[gaps > 1e-12 * gaps.sum() + 1e-15]
+    operating = values[~np.isin(values, list(sensor.isolated_values))]
+    if not len(distinct := np.unique(operating)):
+        return
+    gaps = distinct[1:] - distinct[:-1]
+    # Smaller gaps are rounding errors. One huge reading must not make all others count as those.
+    gaps = gaps[gaps > 1e-12 * min(gaps.sum(), MAX_RELATIVE_RANGE * np.median(np.abs(distinct))) + 1e-15]
     if sensor.quantum and len(gaps) > 3:
         multiples = gaps / sensor.quantum
         # The gaps of continuous readings are a quarter of a quantum from a multiple, or far below the first.
@@ -99,7 +103,7 @@ def update_resolution(sensor: Sensor, values: FloatArray) -> None:
             sensor.quantum, sensor.dither = 0.0, 0.0
     if len(gaps) < 1 or len(gaps) + 3 > len(values):
         return
-    if len(gaps) > 3 * sensor.is_continuous or sensor.quantum:
+    if len(gaps) + 3 <= len(operating) and (len(gaps) > 3 * sensor.is_continuous or sensor.quantum):
         quantum = sensor.quantum and _find_lattice(np.append(gaps, sensor.quantum))
         sensor.quantum = quantum or _find_lattice(gaps)
         sensor.is_continuous |= not sensor.quantum and len(gaps) > 3
