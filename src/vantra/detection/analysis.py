@@ -206,11 +206,13 @@ class _HoldAnalyzer:
         is_outdated = (
             restore_caused_values(channel) or has_new_lag or model.sensor.isolated_values != isolated_values
         )
+        fit = None
         if model.segments and (is_stored or is_outdated):
             fit = update_tests(channel, None if is_outdated else senders | shown, self.pair_context)
             if is_stored and fit and record_washouts(ledger, index, fit, self._list_sender_holds()):
                 update_tests(channel, None, self.pair_context)
-        if is_stored and model.sensor.gain_change_count < MAX_GAIN_CHANGE_COUNT and has_gain_changed(channel):
+        may_restart = is_stored and model.sensor.gain_change_count < MAX_GAIN_CHANGE_COUNT
+        if may_restart and has_gain_changed(channel, fit):
             channel.restart_measurement()
 
     def _list_sender_holds(self) -> dict[int, tuple[float, float]]:

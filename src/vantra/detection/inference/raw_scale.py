@@ -16,6 +16,7 @@ from vantra.detection.signal.design import compute_median
 from vantra.detection.signal.frequent_values import DOMINANT_FRACTION
 from vantra.detection.signal.kalman import MEDIAN_DEVIATION
 from vantra.detection.signal.noise import estimate_unit
+from vantra.detection.signal.regression import SegmentFit
 from vantra.experiment.lag import FloatArray
 
 MIN_CHANGE_COUNT = 3
@@ -39,6 +40,7 @@ SETTLING_TRIALS = 40  # The remainder of a washout then has `PRECISE_COUNT` chan
 # The medians of two sets of this many normal changes differ by this factor less than once in a million.
 MIN_GAIN_CHANGE_COUNT = 8
 MIN_GAIN_RATIO = 20.0
+MIN_RESIDUAL_FRACTION = 1 / 3  # Of the changes. A fit leaves more of noise, and less of responses.
 _DECAYS = np.linspace(0, 1, 11).tolist()
 
 
@@ -209,10 +211,11 @@ def _find_scale_change(sizes: FloatArray) -> int:
     return int(counts[(sums**2 / counts / (len(sizes) - counts)).argmax()])
 
 
-def has_gain_changed(channel: ChannelState) -> bool:
+def has_gain_changed(channel: ChannelState, newest_fit: SegmentFit | None) -> bool:
     """Return whether the noise and the level have changed by one large factor, as after a change of unit.
 
-    A push can cause the newer noise, so a rise counts only once it has lasted for a whole hold.
+    A push can cause the newer noise, so a rise counts only once it has lasted for a whole hold. Lagged
+    responses raise the changes and a level near 0 alike, so it must also remain in that hold's residuals.
     """
     parts = [
         (*_mark_undisturbed_changes(x), x.baseline + x.get_readings()[1][1:]) for x in channel.model.segments
@@ -234,6 +237,10 @@ def has_gain_changed(channel: ChannelState) -> bool:
     signs = np.sign(changes[:index] if noise_change < 0 else changes[index:])
     if np.mean(signs[1:] != signs[:-1]) < 2 * MIN_REVERSAL_FRACTION:
         return False
+    if noise_change > 0 and newest_fit:
+        residual_change = compute_median(np.abs(np.diff(newest_fit.residuals))) * newest_fit.design.scale
+        if residual_change < MIN_RESIDUAL_FRACTION * newer[0]:
+            return False
     return bool(noise_change < 0 or table.shape[1] - index >= parts[-1][1][0].sum())
 
 

@@ -1,18 +1,16 @@
-"""A noise unit that remains too large. It has a journal entry named after its reason."""
+"""Lagged responses to strong neighbors pass neither for noise nor for a change of the gain."""
 
 import itertools
 import random
 
-import pytest
-
 from tests.detection.sweeps import build_coupling, build_scenario
+from vantra.detection.evidence import decode_evidence
 from vantra.detection.receiver import summarize_channels
 from vantra.fleet.model import Settings
 from vantra.simulation.ideal_sweep import IdealSweep
 from vantra.simulation.scenario import ChannelModel
 
 
-@pytest.mark.xfail(strict=True, reason="W1")
 def test_every_slow_channel_among_strong_neighbors_has_its_true_noise_unit():
     rng = random.Random(12)
     loop_ids, min_effect = "abcdef"[: rng.randint(2, 6)], 10 * 20 ** rng.random()
@@ -25,3 +23,4 @@ def test_every_slow_channel_among_strong_neighbors_has_its_true_noise_unit():
     sweep.run_rounds(120)
     summaries = [summarize_channels(sweep.states[x.id], x, Settings()) for x in sweep.topology.loops.values()]
     assert max(x["load"].noise_unit for x in summaries) < 2
+    assert not any(decode_evidence(x).channels[0].sensor.gain_change_count for x in sweep.states.values())
