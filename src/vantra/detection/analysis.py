@@ -7,7 +7,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from vantra.detection.channel import REFUTING_FAILURE_COUNT, ChannelState
-from vantra.detection.decisions import Decisions, merge_spans
+from vantra.detection.decisions import MAX_EMPTY_COUNT, Decisions, merge_spans
 from vantra.detection.evidence import LOOK_DTYPE, MIN_READING_COUNT, Neighbor, Segment
 from vantra.detection.inference import budget, phases
 from vantra.detection.inference.confirmation import confirm_suspect
@@ -25,7 +25,7 @@ from vantra.detection.inference.washout import (
 from vantra.detection.kernels import compile_detector
 from vantra.detection.ledger import Ledger, Suspect
 from vantra.detection.receiver import open_pairs, summarize_demand
-from vantra.detection.signal.sensor import compute_visible_fraction
+from vantra.detection.signal.sensor import assume_dead_band, compute_visible_fraction
 from vantra.protocol.records import LeaseState, Observation, VoidReason
 from vantra.protocol.rounds import TrainDesign
 from vantra.protocol.verdicts import EvidenceTrace, ReceiverDemand, ReceiverState, UndecidedReason, Verdict
@@ -72,6 +72,7 @@ class _HoldAnalyzer:
         self.suspects = ledger.select_suspects()
         self.empty_senders: set[int] = set()
         self.measured_senders: set[int] = set()
+        self.stuck_senders: dict[int, set[int]] = {}  # By channel index, those without a usable phase.
         self.empty_reason = UndecidedReason.MISSING_READINGS
         train_ids = (context.round_index.experiments[x].sender for x in self.hold.confirmations)
         self.train_senders = {ledger.sender_indexes[x] for x in train_ids if x in ledger.sender_indexes}
@@ -105,9 +106,23 @@ class _HoldAnalyzer:
             pair.empty_count = pair.empty_count + 1 if sender in self.empty_senders else 0
         for sender in self.empty_senders & waiting:
             ledger.pairs[sender].empty_count = max(ledger.pairs[sender].empty_count, 1)
+        self._assume_dead_bands()
         self._count_interrupted_washouts()
         self.decisions.update_pairs()
         self.decisions.abandon_exhausted_pairs(self.empty_reason)
+
+    def _assume_dead_bands(self) -> None:
+        """Before a pair ends on a sensor that does move, look for a response in its repeated readings too."""
+        for index, senders in self.stuck_senders.items():
+            channel, pairs = self.ledger.channels[index], self.ledger.pairs
+            sensor = channel.model.sensor
+            is_exhausted = any(pairs[sender].empty_count >= MAX_EMPTY_COUNT for sender in senders)
+            if is_exhausted and sensor.min_change and not sensor.is_coarse:
+                channel.discard_segments()
+                assume_dead_band(sensor)
+                sensor.period_seconds, sensor.reading_count, sensor.sampled_seconds = 0.0, 0, 0.0
+                for sender in set(channel.tests["sender"].tolist()):
+                    pairs[sender].empty_count = 0
 
     def _count_interrupted_washouts(self) -> None:
         """An owner who vetoes more often than a washout lasts must not keep a pair open."""
@@ -181,9 +196,9 @@ class _HoldAnalyzer:
                 self.voids[push.experiment.id] = reason
                 if reason is VoidReason.MISSING_PHASE:
                     self.empty_senders.add(sender)
-                    self.empty_reason = (
-                        UndecidedReason.STUCK_SENSOR if readings.is_stuck else self.empty_reason
-                    )
+                    if readings.is_stuck:
+                        self.stuck_senders.setdefault(index, set()).add(sender)
+                        self.empty_reason = UndecidedReason.STUCK_SENSOR
         self._confirm_suspects(index, validated)
         lag, bound = channel.own_lag, channel.compute_lag_bound(channel.planned_ranges)
         shape = model.own_lag.shape
@@ -260,7 +275,11 @@ class _HoldAnalyzer:
                 pair.unheld_loops = sorted({*pair.unheld_loops, *unavailable})
             if sender in pending:
                 self.measured_senders.add(sender)
-                if is_hidden and sender not in channel.model.neighbors:
+                if channel.model.sensor.has_dead_band:  # No look clears, so only a suspect makes progress.
+                    if sender not in self.suspects:
+                        self.empty_senders.add(sender)
+                        self.empty_reason = UndecidedReason.STUCK_SENSOR
+                elif is_hidden and sender not in channel.model.neighbors:
                     self.empty_senders.add(sender)
                     self.empty_reason = UndecidedReason.COARSE_SENSOR
 

@@ -17,7 +17,12 @@ from vantra.detection.inference.coincidence import mark_abrupt_changes
 from vantra.detection.inference.exact_values import mark_isolated_readings
 from vantra.detection.inference.imitation import is_replicated
 from vantra.detection.inference.neighbors import list_curves
-from vantra.detection.inference.raw_scale import MAX_CALM_RATIO, RawScale, bound_operating_unit, is_unverified_lattice
+from vantra.detection.inference.raw_scale import (
+    MAX_CALM_RATIO,
+    RawScale,
+    bound_operating_unit,
+    is_unverified_lattice,
+)
 from vantra.detection.signal import sensor, survey
 from vantra.detection.signal.design import EXPLORATION_VARIANCE, MIN_CURVE_ERROR, compute_median
 from vantra.detection.signal.kalman import MEDIAN_DEVIATION
@@ -354,6 +359,7 @@ def update_unit(channel: ChannelState, fits: Sequence[SegmentFit], raw_scale: Ra
     if is_calibrated:
         _limit_unit(channel, fits)
     if quantum := sensor_model.quantum:
-        sensor_model.dither = sensor.estimate_dither(quantum, series, noise.unit)
+        if not sensor_model.has_dead_band:
+            sensor_model.dither = sensor.estimate_dither(quantum, series, noise.unit)
         if sensor_model.is_coarse:
             noise.unit = quantum * math.hypot(sensor_model.dither, 1 / math.sqrt(12))

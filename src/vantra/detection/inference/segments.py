@@ -126,6 +126,12 @@ class SegmentBuilder:
             lambda: self._list_explorers(channel)[0],
         )
         indexes, codes = indexes[is_usable], np.array([times, values])[:, indexes[~is_usable]]
+        had_dead_band, quantum = model.has_dead_band, model.quantum
+        sensor.update_dead_band(model, values[indexes])
+        if had_dead_band and not model.has_dead_band:
+            channel.discard_segments()  # Their repeated readings were stuck.
+        elif model.quantum != quantum:
+            channel.model.noise.fitted_count = 0
         sensor.update_resolution(model, values[indexes])
         is_stuck = sensor.find_stuck_readings(model, values[indexes])
         is_stuck &= ~np.isin(values[indexes], model.caused_values)

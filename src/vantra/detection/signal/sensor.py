@@ -22,6 +22,7 @@ _STEPS = np.arange(-2, 3)
 _DIVISORS = np.arange(1.0, 201.0)[:, None]
 # An error count rests at 0 and a success ratio at 1. Each has the direction in which events move it.
 BOUNDS = ((0.0, 1), (1.0, -1))
+MIN_CHANGE_RATIO = 8.0  # Of the median change to the smallest. One change of noise in 15 is that small.
 MAX_RELATIVE_RANGE = 1e3  # Of the median value. A wider range is that of a glitch.
 MIN_SPONTANEOUS_COUNT = 2  # Of `Sensor.isolated_values`, from which a value is an error code.
 
@@ -45,6 +46,9 @@ class Sensor(msgspec.Struct, array_like=True):
     caused_values: list[float] = []  # Those that a push makes more frequent, and so are no error codes.
     gain_change_count: int = 0  # In this sweep.
     spread_seconds: float = 0.0  # Twice the usual time error of a reading, as of a sum of staggered scrapes.
+    min_change: float = 0.0  # The smallest nonzero change between consecutive readings; 0 without one.
+    # Repeated readings count, as those of a coarse sensor. They may be stuck ones, so they clear nothing.
+    has_dead_band: bool = False
 
     def __post_init__(self) -> None:
         if self.has_off_state:
@@ -57,7 +61,7 @@ class Sensor(msgspec.Struct, array_like=True):
     @property
     def is_event_count(self) -> bool:
         """Whether the channel counts rare events. It then hides no rounded level."""
-        return bool(self.quantum) and max(self.bound_balances) > 0
+        return bool(self.quantum) and max(self.bound_balances) > 0 and not self.has_dead_band
 
     @property
     def is_rounded(self) -> bool:
@@ -88,10 +92,29 @@ def _find_run_starts(values: FloatArray) -> NDArray[np.intp]:
     return np.flatnonzero(np.append(True, values[1:] != values[:-1]))
 
 
+def assume_dead_band(sensor: Sensor) -> None:
+    """Treat the sensor as a coarse one whose quantum is its smallest change."""
+    sensor.has_dead_band, sensor.quantum, sensor.dither = True, sensor.min_change, 0.0
+
+
+def update_dead_band(sensor: Sensor, values: FloatArray) -> None:
+    """Learn `min_change` from finite `values`. A dead band ends if most of them change, and by any amount."""
+    sizes = np.abs(np.diff(values))
+    if not len(sizes := sizes[sizes > 0]):
+        return
+    sensor.min_change = min(sensor.min_change or math.inf, float(sizes.min()))
+    if not sensor.has_dead_band:
+        return
+    if 2 * len(sizes) > len(values) and MIN_CHANGE_RATIO * sizes.min() < np.median(sizes):
+        sensor.has_dead_band, sensor.quantum = False, 0.0
+    else:
+        assume_dead_band(sensor)
+
+
 def update_resolution(sensor: Sensor, values: FloatArray) -> None:
     """Learn the quantum from finite `values` that repeat and lie on a lattice, and the idle value."""
     operating = values[~np.isin(values, list(sensor.isolated_values))]
-    if not len(distinct := np.unique(operating)):
+    if sensor.has_dead_band or not len(distinct := np.unique(operating)):
         return
     gaps = distinct[1:] - distinct[:-1]
     # Smaller gaps are rounding errors. One huge reading must not make all others count as those.
@@ -126,7 +149,7 @@ def update_resolution(sensor: Sensor, values: FloatArray) -> None:
 
 def find_stuck_readings(sensor: Sensor, values: FloatArray) -> NDArray[np.bool_]:
     """Mark the repetitions of a value that the channel's noise does not explain."""
-    if len(values) < 2 or (values[1:] != values[:-1]).all():
+    if sensor.has_dead_band or len(values) < 2 or (values[1:] != values[:-1]).all():
         return np.zeros(len(values), bool)
     starts = _find_run_starts(values)
     lengths = np.diff(starts, append=len(values))
@@ -189,6 +212,8 @@ def estimate_dither(quantum: float, series: Sequence[FloatArray], unit: float) -
 
 def compute_visible_fraction(sensor: Sensor, values: FloatArray, effect: float) -> float:
     """Return the least fraction of an `effect` of either sign that shows in the mean of such `values`."""
+    if sensor.has_dead_band:
+        return 0.0
     if sensor.is_often_stuck:
         return math.sqrt(sensor.change_counts[0] / sensor.change_counts[1])  # Its shortest runs remain.
     if not sensor.is_coarse:
