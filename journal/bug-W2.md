@@ -2,18 +2,19 @@
 
 **Found by** `benchmarks/false_alarms.py` with recorded noise: 14 of 52 couplings at `min_effect`, where 10% are allowed.
 
-**Cause.** The benchmark sizes its couplings by a series' average noise, and the detector by the noise that it measures. Where that is higher, a coupling
-is below `min_effect`, and the verdict states a bound above it. Such a clearance is true.
+**Reproduced** at 037785f. The series is `cc0c53`, with 30 loops, a false-alarm rate of 0.001 and seeds 982026 and 982027.
 
-**Result.** Nothing was changed for it, but [washouts](washouts.md) add readings. With them:
+**Not a bug of the detector.** The benchmark makes each coupling twice the series' average noise unit. This series' noise triples for a quarter of the time.
+All 14 were on receivers that measured a unit of 1.41 to 1.77, which is that of the noisy quarter. Their couplings were 1.1 to 1.4 units, below `min_effect`,
+and each verdict stated a bound above the effect: 2.05 to 3.14, against 2.
 
-| series | loops | cleared | with a bound below the effect |
+The same seeds, and 982004 and 982005 of `5f5533`, which had missed 9, were run with [washouts](washouts.md). Each receiver's true unit was computed from the series at the times of its readings.
+
+| couplings | count | cleared | with a bound below the effect |
 | --- | --- | --- | --- |
-| `cc0c53`, whose noise triples for a quarter of the time | 30 | 7 of 104 | 2 |
-| `5f5533`, whose noise falls to a quarter for a quarter of the time | 30 | 8 of 104 | 1 |
-| Twelve of the 15 series, one or two fleets each | 10 | 1 of 324 | 0 |
+| At `min_effect` or more: a true unit up to 1.05 | 65 | 2 | 1 |
+| Below it | 39 | 11 | 1 |
 
-The first run did not record which series was the worst, and the 15 were not all run again with 30 loops, so the 27% itself was neither reproduced nor refuted.
-The series that are idle between bursts are slow: `1ef3de` had cleared none of 52 couplings after 40 rounds, but 273 of 870 pairs were open.
+So 3% of the couplings that the contract covers were missed. The series that are idle between bursts are slow: `1ef3de` had cleared none of 52 couplings after 40 rounds, but 273 of 870 pairs were open.
 
-**Test.** `tests/detection/test_varying_noise.py`, with a synthetic series like the first. It clears 6 of 54 couplings, each with a true bound.
+**Test.** `tests/detection/test_varying_noise.py`, with a synthetic series like `cc0c53`. It checks the miss rate and the stated bounds.

@@ -7,4 +7,4 @@ and two couplings were cleared. The clearances were withdrawn four rounds later.
 
 **Fix.** It is the smallest baseline of all holds.
 
-**Test.** None of its own. The seed that showed it [still fails for another reason](bug-garbage_readings_clear_pairs.md).
+**Test.** `test_hold_of_huge_values_does_not_raise_the_min_scale` in `tests/detection/test_frequent_codes.py`. The seed that showed it had [further causes](bug-garbage_readings_clear_pairs.md).
