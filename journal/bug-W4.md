@@ -23,6 +23,9 @@ The last column is `generate_scenario.py --loops 60 --seed 9101`, one run each. 
 
 Responses without a slow part kept their errors, of 3% at 16 noise units and 11% at 4. The last row is [long-pushes.diff](long-pushes.diff); [W9](bug-W9.md) says why it is not applied.
 
+First pushes of 10 trials alone, with the limit of 0.001 and washouts, leave at most 1 of 16 beyond two errors for 40 + 10, but more than 1 for the backlog.
+The push of 30 trials was not measured again, because it builds on those.
+
 **Left.** A slow part of a quarter of the effect, or of 3 noise units, is still missed in a third of the fleets. A backlog that fills in 8 trials and drains in 2 is
 beyond its errors in 9 of 16, and was in 2 of 16 with first pushes of 10 trials. Third-order lags were not measured again.
 

@@ -15,6 +15,7 @@ look.
 
 A second attempt kept a test open for three more looks after a step within one of its pulses, and varied the length of repeated trains, which had recurred exactly at the
 period of the response. The first alone did not help: 22 of 165 pairs whose response had shown in any reading were cleared, against 8 of 71. First pushes of 10 trials alone
-left 7 of 274. All three are in [long-pushes.diff](long-pushes.diff), which is [not applied](bug-W9.md). A third of the pairs show nothing in their only look.
+left 7 of 274. All three are in [long-pushes.diff](long-pushes.diff), which is [not applied](bug-W9.md). Only the first pushes helped, and
+they clear a spread that is released late, so the other two were not applied without them. A third of the pairs show nothing in their only look.
 
 **Test.** `test_large_coupling_that_is_inactive_in_the_first_round_is_not_cleared` in `tests/detection/test_open_bugs.py`.

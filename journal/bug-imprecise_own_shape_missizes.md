@@ -1,7 +1,7 @@
 # Effects on a channel with a rejected or inverse step could be 30% too large
 
 **Found by** `test_effect_is_the_steady_state_change[rejected]`, which began to fail with [washouts](washouts.md). Two effects on one receiver were 27% and 31% too large, 2.4 stated errors.
-Tracing the failures under [longer first pushes](bug-W9.md) showed three more ways to a wrong size.
+Tracing the failures under [longer first pushes](bug-W9.md) showed two more ways to a wrong size.
 
 **Causes and fixes.**
 
