@@ -100,6 +100,13 @@ def test_coupling_is_resolved_only_by_a_bound_below_it(effects, clearance, expec
     assert is_resolved(Topology(MIXED_FLEET), build_coupling(*effects), clearance) is expected
 
 
+@pytest.mark.parametrize(("release_seconds", "expected"), [(900.0, True), (300.0, False)])
+def test_late_release_is_resolved_only_by_a_clearance_that_tested_it(release_seconds, expected):
+    coupling = build_coupling(build_effect(50.0, lag_seconds=600.0))
+    clearance = build_verdict("a", "b", 0.0, bounds=(ChannelBound("draw", 2.0, 30.0, release_seconds),))
+    assert is_resolved(Topology(MIXED_FLEET), coupling, clearance) is expected
+
+
 @pytest.mark.parametrize(("bound", "expected_kind"), [(2.0, "resolved"), (6.0, "unconfirmed")])
 async def test_archives_keep_the_bound_of_a_formerly_coupled_pair(node, bound, expected_kind):
     await save_row(node, "b", build_verdict("a", "b", 5.0))

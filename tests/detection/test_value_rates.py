@@ -11,7 +11,14 @@ from tests.detection.test_error_codes import learn_values
 
 @pytest.mark.parametrize(
     ("delay", "neutral_rate", "added_rate", "seed_count"),
-    [(3, 0.05, 0.57, 8), (1, 0.02, 0.35, 2), (4, 0.01, 0.85, 2), (3, 0.2, 0.5, 2)],
+    [
+        (3, 0.05, 0.57, 8),
+        (1, 0.02, 0.35, 2),
+        (4, 0.01, 0.85, 2),
+        (3, 0.2, 0.5, 2),
+        (8, 0.05, 0.57, 2),
+        (16, 0.05, 0.57, 4),
+    ],
 )
 def test_delayed_rise_of_the_timeout_rate_is_found_and_sized(delay, neutral_rate, added_rate, seed_count):
     response = Response("ab", outlier_rate=added_rate, delay=delay)
@@ -21,6 +28,16 @@ def test_delayed_rise_of_the_timeout_rate_is_found_and_sized(delay, neutral_rate
         effect = find_effect(verdict, 0)
         assert abs(effect.effect - added_rate * (TIMEOUT_VALUE - 100)) < 4 * effect.effect_error, seed
         assert effect.effect_error < effect.effect / 3, seed
+
+
+def test_late_release_of_timeouts_is_sized_within_two_errors():
+    response, deviations = Response("ab", outlier_rate=0.6, release=15, knee=0.3, saturation=0.3), []
+    for seed in range(3):
+        verdict = ResponseSweep("ab", [response], seed).run_to_deadline()["ab"]
+        assert not any(x.probe_index for x in verdict.effects), seed
+        effect = find_effect(verdict, 0)
+        deviations.append((effect.effect - 0.6 * (TIMEOUT_VALUE - 100)) / effect.effect_error)
+    assert sum(abs(x) > 2 for x in deviations) <= 1, deviations
 
 
 @pytest.mark.parametrize("timeout_rate", [0.02, 0.2])

@@ -63,7 +63,7 @@ def test_without_token_check_a_paused_sender_yields_a_plausible_wrong_verdict(mo
         return [(get_final_map(result)["chiller", "rack"], list_failed_checks(result)) for result in results]
 
     assert collect_outcomes() == [(True, [])] * len(seeds)
-    monkeypatch.setattr(washout, "MAX_CAP_FRACTION", 0.0)  # A washout would outlast the faults.
+    monkeypatch.setattr(washout, "PLANNED_CAP_FRACTION", 0.0)  # A washout would outlast the faults.
     assert collect_outcomes() == [(True, [])] * len(seeds)
 
     def assume_planned_pulses(observation, context, list_pushes=phases.list_pushes):

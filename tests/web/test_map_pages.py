@@ -37,7 +37,7 @@ async def test_pair_page_plots_evidence_or_explains_its_absence(server, page):
 
     for sender, explanation in {
         "rack": "An effect of 0.25 °C or more on temp is ruled out. Lags tested: up to 30 s.",
-        "pump": "Lags tested: not recorded. A full push is not cleared.",
+        "pump": "Lags tested: not recorded. Releases tested: not recorded. A full push is not cleared.",
         "fan": "sensor appears to be stuck",
         "remote": "No declared resource of remote reaches a channel of chiller",
         "absent": "'absent'",

@@ -128,6 +128,8 @@ def print_pair(pair: Document, now: float) -> None:
         _print_bounds(f"Ruled out in sweep {verdict['sweep_id']}", verdict["bounds"])
         if verdict["longest_push_seconds"]:
             print("\nA response that needs a longer push, or another time of day, is not covered.")
+        if verdict["bounds"]:
+            print("A response that the sender's trials keep on is covered only within the tested releases.")
         if verdict["probe_count"] is None:
             print("\nThis verdict is from an earlier release, which recorded only one channel.")
     if pair["trace"]:
@@ -275,10 +277,13 @@ def _print_effects(effects: list[Document]) -> None:
 
 
 def _print_bounds(title: str, bounds: list[Document]) -> None:
-    rows = [(x["channel"], x["resources"], f"{_format_bound(x)} or more", _format_lags(x)) for x in bounds]
+    rows = [
+        (x["channel"], x["resources"], f"{_format_bound(x)} or more", _format_lags(x), _format_releases(x))
+        for x in bounds
+    ]
     if rows:
         print(f"\n{title}")
-        print_table(("channel", "through", "effect", "lags tested"), rows)
+        print_table(("channel", "through", "effect", "lags tested", "releases tested"), rows)
 
 
 def _print_pair_table(pairs: list[Document]) -> None:
@@ -340,6 +345,13 @@ def _format_bound(bound: Document) -> str:
     return f"{math.inf if size is None else size:.3g} {bound['unit']}".strip()
 
 
+def _format_releases(bound: Document) -> str:
+    seconds = bound.get("release_seconds")  # A node of release 0.3.0 omits it.
+    if seconds is None:
+        return "not recorded"
+    return f"up to {seconds:.0f} s" if seconds else "none"
+
+
 def _format_lags(bound: Document) -> str:
     if bound["lag_seconds"] is None:
         return "not recorded"
@@ -374,7 +386,10 @@ def _summarize_verdict(verdict: Document | None) -> str | None:
         return None
     if not verdict["coupled"]:
         amplitude = f" at {verdict['amplitude']:.0%} of the amplitude" * (verdict["amplitude"] < 1)
-        bounds = ", ".join(f"{x['channel']} below {_format_bound(x)}" for x in verdict["bounds"])
+        bounds = ", ".join(
+            f"{x['channel']} below {_format_bound(x)} (releases tested: {_format_releases(x)})"
+            for x in verdict["bounds"]
+        )
         return f"uncoupled{amplitude}: {bounds}"
     effects = [f"{effect['channel']} {_format_change(effect)}" for effect in verdict["effects"]]
     return ", ".join(filter(None, [*effects, _format_path(verdict)]))

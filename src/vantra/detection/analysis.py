@@ -16,12 +16,7 @@ from vantra.detection.inference.exact_values import restore_caused_values
 from vantra.detection.inference.phases import CompletedPush, HoldContext, Push
 from vantra.detection.inference.raw_scale import has_gain_changed
 from vantra.detection.inference.segments import SegmentBuilder, ValidatedSegment
-from vantra.detection.inference.washout import (
-    TRANSIENT_WEIGHT,
-    VETO_WEIGHT,
-    count_missed_washout,
-    record_washouts,
-)
+from vantra.detection.inference.washout import count_missed_washout, record_washouts
 from vantra.detection.kernels import compile_detector
 from vantra.detection.ledger import Ledger, Suspect
 from vantra.detection.receiver import open_pairs, summarize_demand
@@ -126,7 +121,7 @@ class _HoldAnalyzer:
 
     def _count_interrupted_washouts(self) -> None:
         """An owner who vetoes more often than a washout lasts must not keep a pair open."""
-        ledger, weights = self.ledger, dict[int, float]()
+        ledger, is_vetoed = self.ledger, dict[int, bool]()
         for experiment in self.context.round_index.list_reaching_experiments(ledger.loop.id):
             sender = ledger.sender_indexes.get(experiment.sender)
             reasons = {self.observation.abort_reason, self.voids.get(experiment.id)} - {None}
@@ -134,10 +129,9 @@ class _HoldAnalyzer:
             if sender is not None and sender not in self.measured_senders and is_planned and reasons:
                 # A receiver's hold is cancelled once its sender has left, and it is not told why.
                 has_left = not reasons.isdisjoint({VoidReason.OWNER_VETO, VoidReason.CANCELLED})
-                weight = VETO_WEIGHT if has_left else TRANSIENT_WEIGHT
-                weights[sender] = max(weights.get(sender, 0.0), weight)
-        for sender, weight in weights.items():
-            count_missed_washout(ledger.pairs[sender], weight)
+                is_vetoed[sender] = has_left or is_vetoed.get(sender, False)
+        for sender in is_vetoed:
+            count_missed_washout(ledger.pairs[sender], is_vetoed[sender])
 
     def _charge_aborted_trains(self) -> None:
         """Spend the level of each train that was granted, and then voided for a selective reason."""

@@ -59,6 +59,9 @@ class BoundRow(msgspec.Struct, frozen=True, gc=False):
     channel: str
     ruled_out_effect: float
     lag_seconds: float | None  # None if not recorded.
+    # A response that the sender's own trials keep on is excluded only if it ends within this time after its
+    # cause. None if not recorded.
+    release_seconds: float | None
 
 
 class VerdictFields(msgspec.Struct, frozen=True, gc=False):
@@ -110,7 +113,7 @@ def build_verdict_row(verdict: Verdict, is_outdated: bool = False) -> VerdictRow
     fields: tuple[Any, ...] = (
         *get_copied_fields(verdict),
         [EffectRow(*astuple(effect)) for effect in verdict.list_effects()] if verdict.coupled else [],
-        [BoundRow(bound.channel, bound.ruled_out_effect, bound.lag_seconds) for bound in verdict.bounds],
+        [BoundRow(*astuple(bound)) for bound in verdict.bounds],
         [BoundRow(*astuple(bound)) for bound in verdict.earlier_bounds],
         is_outdated,
     )

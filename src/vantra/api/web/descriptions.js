@@ -82,6 +82,12 @@ export function describeLagRange({ lag_seconds: seconds }) {
   return seconds < 1 ? "within one trial" : `up to ${Math.round(seconds)} s`;
 }
 
+/** The time that a response which the sender's own trials keep on may take to end. */
+export function describeReleaseRange({ release_seconds: seconds }) {
+  if (seconds === null || seconds === undefined) return "not recorded";
+  return seconds > 0 ? `up to ${Math.round(seconds)} s` : "none";
+}
+
 /** With `resource`, describe only the channels that it reaches. */
 export function describeBounds(verdict, resource) {
   const sentences = (verdict?.bounds ?? [])
@@ -89,7 +95,7 @@ export function describeBounds(verdict, resource) {
     .map(
       (bound) =>
         `An effect of ${formatQuantity(bound.ruled_out_effect, bound.unit)} or more on ${bound.channel} is ruled out.` +
-        ` Lags tested: ${describeLagRange(bound)}.`,
+        ` Lags tested: ${describeLagRange(bound)}. Releases tested: ${describeReleaseRange(bound)}.`,
     );
   return sentences.join(" ") || `No bound is recorded${resource ? ` for the channels on ${resource}` : ""}.`;
 }

@@ -76,6 +76,10 @@ def is_effect_ruled_out(
     for bound in bounds:
         if bound.channel in channel_ids:
             excess_seconds = max(0.0, (effect.lag_seconds or 0.0) - (bound.lag_seconds or 0.0))
+            # The lag of an effect includes its release, and a later one than was tested may have masked it.
+            release_seconds = math.inf if bound.release_seconds is None else bound.release_seconds
+            if excess_seconds > release_seconds + EXCESS_TRIALS * trial_seconds:
+                continue
             multiple = 1 + excess_seconds / (EXCESS_TRIALS * trial_seconds)
             if effect.moment == "variance":
                 multiple *= VARIANCE_BOUND_MULTIPLE

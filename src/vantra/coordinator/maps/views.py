@@ -112,6 +112,7 @@ def describe_bound(sender: Loop, receiver: Loop, bound: ChannelBound | BoundRow)
         bound.channel,
         bound.ruled_out_effect,
         bound.lag_seconds,
+        bound.release_seconds,
         list_shared_resources(sender, receiver, bound.channel),
         find_channel(receiver, bound.channel).unit,
     )

@@ -1,5 +1,6 @@
 """Apply `signal.error_codes` to a channel's new readings and to its stored segments."""
 
+import functools
 import math
 from collections.abc import Callable, Iterable, Sequence
 
@@ -14,8 +15,10 @@ from vantra.detection.signal import error_codes, events
 from vantra.detection.signal.error_codes import Causes, HoldValues
 from vantra.detection.signal.event_rates import RateChange, RateScorer
 from vantra.detection.signal.frequent_values import find_frequent_values
+from vantra.detection.signal.probe_shape import compute_shape_responses
 from vantra.detection.signal.responses import MAX_EXCESS_DELAY_TRIALS, MAX_LONG_DELAY_TRIALS
 from vantra.detection.signal.sensor import MIN_SPONTANEOUS_COUNT
+from vantra.detection.signal.spread import NEUTRAL_FRACTION
 from vantra.experiment.lag import FloatArray
 
 STORED_PRECISION = 2.0**-23  # Of a stored reading, relative to its distance from its segment's baseline.
@@ -126,8 +129,39 @@ def _list_value_sets(values: Sequence[float]) -> list[list[float]]:
     return [[x] for x in values] + [list(values)] * (len(values) > 1)
 
 
-def _build_rate_scorer(channel: ChannelState, values: Sequence[float]) -> RateScorer:
-    return RateScorer(_list_occurrences(channel, values), channel.own_lag.delay, channel.trial_seconds)
+def follow_shapes(
+    segment: Segment, times: FloatArray, key: tuple[int, int], shapes: FloatArray
+) -> tuple[FloatArray, FloatArray]:
+    """Return the responses to the probe `key`, and what may remain of one that its sender's trials caused."""
+    explorers = np.frombuffer(segment.explorers, EXPLORER_DTYPE)
+    start = float(np.clip(explorers["start"][explorers["sender"] == key[0]].max(initial=0.0), 0.0, times[-1]))
+    edges = events.list_edges(segment, *key) - start
+    return compute_shape_responses(times - start, edges, shapes)
+
+
+def mark_other_responses(
+    channel: ChannelState, segment: Segment, times: FloatArray, key: tuple[int, int] | None
+) -> NDArray[np.bool_]:
+    """Mark the `times` at which the response of a probe with its own shape, other than `key`, may be on."""
+    is_marked = np.zeros(len(times), bool)
+    for sender, neighbor in channel.model.neighbors.items():
+        for probe, shape in neighbor.shapes.items():
+            if (sender, probe) != key:
+                responses, remainders = follow_shapes(segment, times, (sender, probe), shape.build_row())
+                is_marked |= (responses + remainders)[:, 0] > NEUTRAL_FRACTION
+    return is_marked
+
+
+def _build_rate_scorer(channel: ChannelState, history: Sequence[events.Events]) -> RateScorer:
+    return RateScorer(history, channel.own_lag.delay, channel.trial_seconds, channel.max_hold_seconds)
+
+
+def _drop_other_responses(
+    channel: ChannelState, history: events.Events, key: tuple[int, int] | None
+) -> events.Events:
+    """Against the readings of another response, a probe without any would seem to lower the rate."""
+    is_kept = ~mark_other_responses(channel, history.segment, history.times, key)
+    return events.Events(history.segment, history.times[is_kept], history.is_event[is_kept])
 
 
 def measure_rate_changes(channel: ChannelState, keys: Sequence[tuple[int, int]]) -> list[RateChange]:
@@ -136,13 +170,27 @@ def measure_rate_changes(channel: ChannelState, keys: Sequence[tuple[int, int]])
     The channel must have some.
     """
     value_sets = _list_value_sets(list(channel.model.sensor.isolated_values))
-    scorers = [_build_rate_scorer(channel, values) for values in value_sets]
-    changes = ([x.score_probe(*key) for x in scorers] for key in keys)
+    histories = [_list_occurrences(channel, values) for values in value_sets]
+    shaped_keys = {
+        (sender, x) for sender, neighbor in channel.model.neighbors.items() for x in neighbor.shapes
+    }
+
+    @functools.cache
+    def list_scorers(key: tuple[int, int] | None) -> list[RateScorer]:
+        return [
+            _build_rate_scorer(channel, [_drop_other_responses(channel, x, key) for x in y])
+            for y in histories
+        ]
+
+    changes = (
+        [x.score_probe(*key) for x in list_scorers(key if key in shaped_keys else None)] for key in keys
+    )
     return [max(x)._replace(smallest_change_score=x[-1].smallest_change_score) for x in changes]
 
 
 def _is_caused(channel: ChannelState, codes: Sequence[float]) -> bool:
-    scorer, keys = _build_rate_scorer(channel, codes), channel.tests[["sender", "probe"]].tolist()
+    scorer = _build_rate_scorer(channel, _list_occurrences(channel, codes))
+    keys = channel.tests[["sender", "probe"]].tolist()
     # Any of the channel's tests could have reached the score, at any delay.
     min_score = events.SIGNIFICANT_SCORE + math.log(len(keys)) / 2 + math.log(1 + MAX_EXCESS_DELAY_TRIALS)
     return any(scorer.score_probe(*key).score > min_score for key in keys)

@@ -5,9 +5,11 @@ import math
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
+from scipy.special import bdtrc
 
 from vantra.detection.channel import ChannelState
 from vantra.detection.inference.coincidence import EVENT_SCORE, compute_min_event
+from vantra.detection.inference.exact_values import mark_isolated_readings
 from vantra.detection.inference.raw_scale import (
     compute_min_scale,
 )
@@ -23,6 +25,10 @@ MEDIAN_LENGTH = 7  # A spike or a step moves no median of this many readings, or
 MAX_LEVEL_RANGE = 4.0
 MIN_CALM_FRACTION = 1 / 3  # The scale of `SETTLED_COUNT` normal changes is below this once in 300.
 MIN_RETURN_COUNT = 3  # Abrupt changes at the start of a pulse. A spike makes two.
+# That chance puts so many isolated values outside the second half of a washout. With none in that half, two
+# in the `RISE_COUNT` readings of a pulse suffice.
+MAX_VALUE_PROBABILITY = 0.03
+STEP_SIDE_COUNT = 2  # Readings on each side of a step, so that a spike is none.
 RISE_COUNT = MAX_EXCESS_DELAY_TRIALS + MIN_RETURN_COUNT  # Readings in which they are awaited.
 
 
@@ -44,7 +50,12 @@ class HoldResiduals:
         values = np.append(
             fit.residuals * design.scale, np.frombuffer(segment.code_values) - segment.baseline
         )
-        self._times, self._changes = np.sort(times)[1:], np.abs(np.diff(values[times.argsort()]))
+        self._values = values[times.argsort()]
+        self._times, self._changes = np.sort(times)[1:], np.abs(np.diff(self._values))
+        is_isolated = np.ones(len(times), bool)
+        is_isolated[: len(design.times)] = mark_isolated_readings(channel, segment, design.times)
+        self._is_isolated = is_isolated[times.argsort()][1:]
+        self._min_step = max(EVENT_SCORE * math.sqrt(2) * channel.quiet_scale, min_event)
         self._max_median_change = _compute_medians(self._changes).max()
         # By change: the noise of the changes before it. That after the last change follows.
         sums = np.convolve(self._changes**2, np.ones(SETTLED_COUNT))[: len(self._changes)]
@@ -76,6 +87,37 @@ class HoldResiduals:
     def has_shift(self, start: float) -> bool:
         """Return whether the level shifts with the pulse at `start`."""
         return bool(self.mark_rises(self.shift_times, np.array([start])).any())
+
+    def has_more_values(self, washout: tuple[float, float], is_at_pulse: bool) -> bool:
+        """Return whether isolated values, such as timeouts, are rarer in the second half of `washout`.
+
+        It is compared with the rise of the pulse that ends it, or else with the rest of the hold.
+        """
+        is_settled = (self._times > sum(washout) / 2) & (self._times < washout[1])
+        is_compared = self.mark_rises(self._times, np.array(washout[1:])) if is_at_pulse else ~is_settled
+        settled, compared = self._is_isolated[is_settled], self._is_isolated[is_compared]
+        if not compared.any():
+            return False
+        count, fraction = settled.sum() + compared.sum(), len(compared) / (len(settled) + len(compared))
+        return bool(bdtrc(compared.sum() - 1, count, fraction) < MAX_VALUE_PROBABILITY)
+
+    def has_gap_ended(self, start: float) -> bool:
+        """Return whether the level has just stepped away, and steps back with the pulse at `start`.
+
+        If a release ends just before a pulse, the fit takes the few readings in between for spikes.
+        """
+        index = int(self._times.searchsorted(start + self._channel.own_lag.delay)) + 1
+        if not SETTLED_COUNT <= index <= len(self._values) - STEP_SIDE_COUNT:
+            return False
+        gap = self._values[index - STEP_SIDE_COUNT : index]
+        sides = np.append(self._values[index - SETTLED_COUNT], self._values[index : index + STEP_SIDE_COUNT])
+        return bool(max(sides.min() - gap.max(), gap.min() - sides.max()) > self._min_step)
+
+    def find_last_change(self, end: float) -> float:
+        """Return the time of the last change before `end` that far exceeds the noise there, or -infinity."""
+        changes = self._changes[: self._times.searchsorted(end)]
+        limit = min(self._min_step, EVENT_SCORE * math.sqrt(2) * self.get_scale(end))
+        return float(self._times[: len(changes)][changes > limit].max(initial=-math.inf))
 
     def has_noise_returned(self, start: float) -> bool:
         """Return whether noise far above that of the last readings begins at `start`."""

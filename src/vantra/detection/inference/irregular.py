@@ -61,6 +61,7 @@ class Irregularity(NamedTuple):
     is_ambiguous: bool  # Further looks may show a shape or a spread.
     look_count: int
     pushed_count: int  # Readings.
+    is_chance: bool = False  # Chance runs of isolated values explain the test's fitted effect or spread.
 
 
 class ProbeAnalysis:
@@ -148,14 +149,21 @@ class ProbeAnalysis:
         costs = model.compute_costs(search.list_nearby_shapes(self.start, _VARIATIONS))
         return bool(min(costs[0], model.compute_intermittent_cost(self.start)) - costs.min() > MIN_SHAPE_GAIN)
 
-    def refit_segments(self, shape: ProbeShape) -> list[SegmentFit]:
+    def refit_segments(self, shape: ProbeShape, effect: float) -> list[SegmentFit]:
+        """The probe's looks get the prior of `effect`, or level shifts could replace one of their edges."""
         (sender, probe), model = self.key, self.channel.build_signal_model()
         neighbor = replace(self.neighbor, shapes=self.neighbor.shapes | {probe: shape})
         model = model._replace(neighbors={**model.neighbors, sender: neighbor})
         designs = ((x.segment, self.channel.build_design(x.segment, model)) for x in self.fits)
-        fits = [SegmentFit(segment, design, model) for segment, design in designs if design]
-        for fit in fits:
-            fit.fit_exposure()
+        fits = []
+        for segment, design in designs:
+            if design:
+                looks = design.mark_probe_columns(sender, probe)[: len(design.looks)].nonzero()[0]
+                design.deviations[looks] = np.maximum(
+                    design.deviations[looks], 2 * abs(effect) / design.scale
+                )
+                fits.append(SegmentFit(segment, design, model))
+                fits[-1].fit_exposure()
         return fits
 
     def is_repeated(self, model: MeanModel, shape: FloatArray) -> bool:
@@ -173,7 +181,7 @@ class ProbeAnalysis:
         model, trial_seconds = self.model, self.channel.trial_seconds
         search, penalty = ShapeSearch(model.compute_costs, trial_seconds), self.get_penalty()
         symmetric, symmetric_cost = search.search_symmetric(self.sender_shape)
-        shape, cost = search.search_asymmetric(self.start, symmetric)
+        shape, cost = search.search_asymmetric(self.start, symmetric, self.channel.max_hold_seconds)
         # Any linear response falls as it rises, and the sender's lags size it.
         gain = symmetric_cost - cost
         if gain > MIN_SHAPE_GAIN:
@@ -189,7 +197,7 @@ class ProbeAnalysis:
             return None, 0.0
         if gain <= penalty or not self.is_repeated(model, shape):
             return None, gain
-        self.fits = self.refit_segments(ProbeShape.from_row(shape))
+        self.fits = self.refit_segments(ProbeShape.from_row(shape), float(amplitudes.effects[0]))
         model = MeanModel(self.fits, *self.key, has_disturbances=True)
         shape = ShapeSearch(model.compute_costs, trial_seconds).refine_shape(shape, is_symmetric)[0]
         return ProbeShape.from_row(shape, float(model.fit_amplitudes(shape).initial_fractions[0])), gain
@@ -197,7 +205,8 @@ class ProbeAnalysis:
     def search_spread_shape(self, spread: float) -> ProbeShape | None:
         model = SpreadModel(self.fits, *self.key, spread, self.channel.quiet_scale)
         search = ShapeSearch(model.compute_costs, self.channel.trial_seconds)
-        shape, cost = search.search_asymmetric(self.start, search.search_symmetric(self.sender_shape)[0])
+        symmetric = search.search_symmetric(self.sender_shape)[0]
+        shape, cost = search.search_asymmetric(self.start, symmetric, self.channel.max_hold_seconds)
         is_better = cost + self.get_penalty() < search.select_shape([self.sender_shape])[1]
         return ProbeShape.from_row(shape) if is_better else None
 
@@ -263,14 +272,14 @@ class ProbeAnalysis:
             if not (moments and abs(model.gap) / 4 < abs(fitted_effect) < 2 * abs(model.gap)):
                 return None
             mean = replace(moments[0], score=min(abs(moments[0].effect) / moments[0].error, VISIBLE_SCORE))
-            return Irregularity(None, mean, None, False, self.look_count, self.pushed_count)
+            return Irregularity(None, mean, None, False, self.look_count, self.pushed_count, is_chance=True)
         search = ShapeSearch(model.compute_costs, channel.trial_seconds)
         # Few readings tell little of a shape, so each more general one must fit clearly better.
         shape, cost = search.select_shape([(0.0, change.delay) * 2])
         symmetric = search.search_symmetric(shape)
         if symmetric[1] + MIN_SHAPE_GAIN < cost:
             shape, cost = symmetric
-        asymmetric = search.search_asymmetric(shape, symmetric[0])
+        asymmetric = search.search_asymmetric(shape, symmetric[0], channel.max_hold_seconds)
         shape = asymmetric[0] if asymmetric[1] + 2 * MIN_SHAPE_GAIN < cost else shape
         if not (moments := model.measure_moments(shape, change.score)):
             return None

@@ -15,12 +15,14 @@ from vantra.detection.inference.irregular import Irregularity, ProbeAnalysis
 from vantra.detection.inference.looks import BoolArray, History
 from vantra.detection.inference.measurement import SUSPECT_SCORE, Measurement
 from vantra.detection.inference.screening import compute_first_deficit
+from vantra.detection.signal.event_rates import count_excluded_delays
 from vantra.detection.signal.events import SIGNIFICANT_SCORE
 from vantra.detection.signal.regression import SegmentFit
-from vantra.detection.signal.responses import MAX_EXCESS_DELAY_TRIALS
 from vantra.experiment.lag import FloatArray
 
 MAX_AMBIGUOUS_LOOK_COUNT = 8  # After these, a shape or a spread that has not become clear is absent.
+# With fewer, a late release is fitted to the edge at a hold's start, which follows an unknown trial.
+MIN_RELEASE_LOOK_COUNT = 4
 # Beside a spread, the mean is measured with up to this many readings. A third of the spread then shows.
 MAX_PUSHED_COUNT = 120
 MIN_PUSHED_COUNT = 40  # From these, a spread has about `MAX_RELATIVE_ERROR`.
@@ -64,7 +66,9 @@ def _write_test(channel: ChannelState, test: Table, result: Irregularity, is_con
     sender, probe, *fields = test.item()[:5]
     neighbor, row = channel.model.neighbors.get(sender, Neighbor()), Estimate(*fields)
     mean = None if test["is_variance"] else row
-    spread = result.spread or (row if test["is_variance"] and not result.shape else None)
+    spread = result.spread or (
+        row if test["is_variance"] and not (result.shape or result.is_chance) else None
+    )
     is_sized = (
         mean and mean.score > 2 * CERTAIN_SCORE and not (spread and abs(mean.effect) < 2 * spread.effect)
     )
@@ -87,6 +91,8 @@ def _write_test(channel: ChannelState, test: Table, result: Irregularity, is_con
     neighbor.spreads = _update_entry(neighbor.spreads, probe, result.spread)
     first_deficit = compute_first_deficit(1 - channel.settings.detection_probability)
     is_unfinished = result.is_ambiguous and result.look_count < MAX_AMBIGUOUS_LOOK_COUNT
+    if is_confirmed and result.shape and result.shape.is_released_late(channel.trial_seconds):
+        is_unfinished |= result.look_count < MIN_RELEASE_LOOK_COUNT
     max_error = max(
         MAX_RELATIVE_ERROR * abs(mean.effect if mean else 0.0), channel.min_effect / VISIBLE_SCORE
     )
@@ -147,7 +153,8 @@ def write_irregularities(
     is_selected = is_known | is_unexplained | (tests["score"] > SUSPECT_SCORE)
     if channel.model.sensor.isolated_values:
         is_selected |= coincidences.scores > SIGNIFICANT_SCORE
-        delay = channel.own_lag.delay + MAX_EXCESS_DELAY_TRIALS * channel.trial_seconds
+        trials = count_excluded_delays(channel.trial_seconds, channel.max_hold_seconds)
+        delay = channel.own_lag.delay + trials * channel.trial_seconds
         tests["delay"] = np.maximum(tests["delay"], delay * (coincidences.is_rate_open & is_open))
     has_new_shape = set[int]()
     for test in (is_selected | is_visible & history.is_confirmed).nonzero()[0].tolist():

@@ -18,11 +18,13 @@ from vantra.experiment.lag import FloatArray
 
 # In trials. A hold of the default length shows the end of no longer release.
 MAX_RELEASE_TRIALS = 60
+MAX_LONG_RELEASE_TRIALS = 240  # Under a longer cap. It bounds the cost of a washout.
+_LONG_DELAY_TRIALS = np.geomspace(MAX_RELEASE_TRIALS, MAX_LONG_RELEASE_TRIALS, 17)[1:]
 _TIME_CONSTANT_TRIALS = (0, 1, 3, 9, 27, 81)
 _DELAY_TRIALS = (0, 1, 2, 3, 4, 6, 8, 10, 13, 16, 20, 24, 29, 35, 42, 50, MAX_RELEASE_TRIALS)
 _FALLS = np.array([(x, y) for y in _DELAY_TRIALS for x in _TIME_CONSTANT_TRIALS], float)
 _RISES = _FALLS[_FALLS[:, 1] <= MAX_LONG_DELAY_TRIALS]
-_LIMIT_TRIALS = np.array([160, 2 * MAX_LONG_DELAY_TRIALS, 1000, 2 * MAX_RELEASE_TRIALS])
+_LIMIT_TRIALS = np.array([160, 2 * MAX_LONG_DELAY_TRIALS, 1000, 2 * MAX_LONG_RELEASE_TRIALS])
 _OFFSETS = np.array([x for x in itertools.product((0, -1, 1), repeat=4) if np.count_nonzero(x) <= 2], float)
 _SYMMETRIC_OFFSETS = np.tile(list(itertools.product((0.0, -1.0, 1.0), repeat=2)), 2)
 MAX_STEP_COUNT = 30
@@ -33,6 +35,13 @@ _EFFECT_OFFSETS = np.linspace(-5, 5, 41)
 TIE_COST = 0.05  # Shapes within this are equal, and the earlier one is selected.
 
 ComputeCosts = Callable[[FloatArray], FloatArray]  # The negative log-likelihood of each row of shapes.
+
+
+def compute_longest_release(max_hold_seconds: float, trial_seconds: float) -> float:
+    """Return the latest release to look for: half of a hold, which then also shows a pulse's release."""
+    return min(
+        max(max_hold_seconds / 2, MAX_RELEASE_TRIALS * trial_seconds), MAX_LONG_RELEASE_TRIALS * trial_seconds
+    )
 
 
 class Amplitudes(NamedTuple):
@@ -272,9 +281,14 @@ class ShapeSearch:
         shape = self.select_shape([start, *np.tile(_RISES * self._trial_seconds, 2)])[0]
         return self.refine_shape(shape, is_symmetric=True)
 
-    def search_asymmetric(self, start: FloatArray, symmetric: FloatArray) -> tuple[FloatArray, float]:
+    def search_asymmetric(
+        self, start: FloatArray, symmetric: FloatArray, max_hold_seconds: float
+    ) -> tuple[FloatArray, float]:
         """Search the fall after the rises of `start` and `symmetric`, then the rise, and the fall again."""
         falls, rises = _FALLS * self._trial_seconds, _RISES * self._trial_seconds
+        delays = _LONG_DELAY_TRIALS * self._trial_seconds
+        delays = delays[delays <= compute_longest_release(max_hold_seconds, self._trial_seconds)]
+        falls = np.vstack([falls, np.column_stack([np.zeros(len(delays)), delays])])
         starts = sorted({tuple(start[:2]), tuple(symmetric[:2])})
         shapes = [*((*x, *y) for x in starts for y in falls), *((*x, *start[2:]) for x in rises)]
         shape = self.select_shape([start, symmetric, *shapes])[0]

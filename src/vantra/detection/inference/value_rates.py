@@ -11,10 +11,13 @@ import numpy as np
 
 from vantra.detection.channel import CERTAIN_SCORE, VISIBLE_SCORE, ChannelState
 from vantra.detection.evidence import Estimate
-from vantra.detection.inference.exact_values import mark_isolated_readings
+from vantra.detection.inference.exact_values import (
+    follow_shapes,
+    mark_isolated_readings,
+    mark_other_responses,
+)
 from vantra.detection.inference.sizing import NOISE_ERROR_FACTORS
 from vantra.detection.signal import events
-from vantra.detection.signal.probe_shape import compute_shape_responses
 from vantra.detection.signal.regression import SegmentFit
 from vantra.detection.signal.spread import NEUTRAL_FRACTION
 from vantra.experiment.lag import FloatArray
@@ -41,33 +44,40 @@ class RateModel:
     """Each reading of `fits` is isolated with a probability that is linear in the probe's response."""
 
     def __init__(self, channel: ChannelState, fits: Sequence[SegmentFit], sender: int, probe: int) -> None:
-        self._parts = [(x.design.times, events.list_edges(x.segment, sender, probe)) for x in fits]
-        columns = []
-        for fit, (times, edges) in zip(fits, self._parts, strict=True):
-            design, segment = fit.design, fit.segment
+        self._fits, self._key, columns = fits, (sender, probe), []
+        for fit in fits:
+            design, segment, times = fit.design, fit.segment, fit.design.times
+            edges = events.list_edges(segment, sender, probe)
             # The sender's trials and its other probes may change the rate too.
             is_other = events.mark_pulses(times, events.list_edges(segment, sender) + channel.own_lag.delay)
             is_other &= ~events.mark_pulses(times, edges + channel.own_lag.delay)
             is_other |= events.mark_exploration(segment, times, sender)
+            is_overlapped = mark_other_responses(channel, segment, times, self._key)
             stored_times, offsets = segment.get_readings()
             residuals = design.scale * (fit.residuals + fit.compute_probe_response(sender, probe))
             is_isolated = mark_isolated_readings(channel, segment, times)
             if not is_isolated.all():
                 residuals -= np.median(residuals[~is_isolated])
             values = segment.baseline + offsets[stored_times.searchsorted(times)]
-            columns.append([is_isolated, is_other, values, residuals])
-        self._is_isolated, is_other, values, self._residuals = np.hstack(columns)
+            columns.append([is_isolated, is_other | is_overlapped, is_overlapped, values, residuals])
+        self._is_isolated, is_other, is_overlapped, values, self._residuals = np.hstack(columns)
+        self._is_overlapped = is_overlapped > 0
         self._is_other, is_isolated = is_other > 0, self._is_isolated > 0
         self.gap = 0.0  # From the other readings to the isolated ones.
         if is_isolated.any() and not is_isolated.all():
             self.gap = float(values[is_isolated].mean() - np.median(values[~is_isolated]))
 
     def _compute_responses(self, shapes: FloatArray) -> FloatArray:
-        return np.vstack([compute_shape_responses(*part, shapes)[0] for part in self._parts])
+        """Return both results of `follow_shapes`, by reading and shape."""
+        return np.hstack([follow_shapes(x.segment, x.design.times, self._key, shapes) for x in self._fits])
 
     def compute_costs(self, shapes: FloatArray) -> FloatArray:
         """Return the negative log-likelihood of each shape, with rates from least squares."""
-        responses = self._compute_responses(shapes)[~self._is_other]
+        responses, remainders = self._compute_responses(shapes)[:, ~self._is_other]
+        # The sender's trials either keep the response on until its hold begins, or do not reach it.
+        return np.asarray(np.minimum(*map(self._score_responses, (responses, responses + remainders))))
+
+    def _score_responses(self, responses: FloatArray) -> FloatArray:
         marks, centered = self._is_isolated[~self._is_other], responses - responses.mean(axis=0)
         slopes = marks @ centered / ((centered**2).sum(axis=0) + 1e-9)
         rates = (marks.mean() + slopes * centered).clip(MIN_RATE, 1 - MIN_RATE)
@@ -78,8 +88,9 @@ class RateModel:
 
         The result is None unless the pushed readings or the neutral ones are of both kinds.
         """
-        response, is_isolated = self._compute_responses(shape)[:, 0], self._is_isolated > 0
-        is_pushed, is_idle = response > response.max() / 2, (response < NEUTRAL_FRACTION) & ~self._is_other
+        (response, remainder), is_isolated = self._compute_responses(shape)[..., 0], self._is_isolated > 0
+        is_pushed = (response > response.max() / 2) & ~self._is_overlapped
+        is_idle = (response + remainder < NEUTRAL_FRACTION) & ~self._is_other
         is_pushed_mixed, is_idle_mixed = (
             np.bincount(is_isolated[x], minlength=2).min() >= MIN_MIXED_COUNT for x in (is_pushed, is_idle)
         )

@@ -26,20 +26,21 @@ from vantra.detection.inference.raw_scale import (
     measure_settled_scale,
 )
 from vantra.detection.inference.screening import compute_first_deficit
-from vantra.detection.inference.shape_search import MAX_RELEASE_TRIALS
+from vantra.detection.inference.shape_search import MAX_RELEASE_TRIALS, compute_longest_release
 from vantra.detection.ledger import Ledger, Suspect
 from vantra.detection.signal.events import SIGNIFICANT_SCORE, list_edges
 from vantra.detection.signal.regression import SegmentFit
 from vantra.detection.signal.responses import MAX_EXCESS_DELAY_TRIALS
 from vantra.experiment.demand import MIN_PHASE_COUNT, SPARE_TRIAL_COUNT
 
-MAX_CAP_FRACTION = 0.6  # The rest of a hold is needed for the pulses.
+MAX_CAP_FRACTION = 0.6  # Of a repeated washout. The rest of a hold is needed to measure a response.
 PLANNED_CAP_FRACTION = 0.96  # The planner keeps slack below a cap, and rounds to cells.
-# From the second hold that misses a requested washout, each halves it. After this many, none is required.
-MAX_MISSED_COUNT = 4
+# From the first of these counts, each hold that misses a washout halves it. From the other, none is required.
+HALVING_COUNT, MAX_MISSED_COUNT = 2, 4
 # A miss counts this much if it is probably no limit of the two loops: a fault, or pulses for other receivers.
 TRANSIENT_WEIGHT = 0.25
-VETO_WEIGHT = 2.0  # The backoff grows fourfold with each veto, so a third attempt would wait for hours.
+# The first veto halves a washout. A shorter one may meet a periodic veto by chance, so it is tried twice.
+VETO_WEIGHT = 0.5
 LONG_HOLD_RATIO = 1.25  # Of a hold that had room for its washout.
 MAX_LOOK_COUNT = 3  # After washouts and without a response. Later looks need none, even if the level changes.
 MAX_SETTLING_HOLD_COUNT = 2  # A sweep's first holds, in which all loops take part, and one more for a fault.
@@ -50,10 +51,10 @@ MAX_CHANCE = 0.25  # Of a disturbance at a pulse. Above it, chance can keep a ma
 MIN_CALM_COUNT = 2  # Washouts whose calm a pulse has ended. A single one may be an idle interval.
 
 
-def compute_washout_seconds(ledger: Ledger, index: int, sender: int) -> float:
-    """Return the longest washout that the two loops' limits allow on the channel at `index`."""
-    channel, pair = ledger.channels[index], ledger.pairs[sender]
-    loop, settings = ledger.topology.loops[pair.sender], ledger.settings
+def _compute_washout_range(ledger: Ledger, index: int, sender: int) -> tuple[float, float]:
+    """Return the washout that leaves room to measure a response, and the longest before one pulse."""
+    channel, settings = ledger.channels[index], ledger.settings
+    loop = ledger.topology.loops[ledger.pairs[sender].sender]
     cap_seconds = min(channel.max_hold_seconds, loop.get_max_hold_seconds(settings))
     trial_seconds = max(channel.period_seconds, loop.get_trial_seconds(settings))
     # Taking over from the tuner and handing back take a phase each, at the slower loop's pace.
@@ -61,20 +62,41 @@ def compute_washout_seconds(ledger: Ledger, index: int, sender: int) -> float:
         trial_seconds + x.compute_ramp_seconds() + x.min_dwell_seconds for x in (ledger.loop, loop)
     )
     reserved_seconds = MIN_PHASE_COUNT * phase + 2 * max(own_phase, phase) + SPARE_TRIAL_COUNT * trial_seconds
-    seconds = min(
-        MAX_RELEASE_TRIALS * channel.trial_seconds + SETTLED_COUNT * channel.period_seconds,
-        MAX_CAP_FRACTION * cap_seconds,
-        max(PLANNED_CAP_FRACTION * cap_seconds - reserved_seconds, 0.0),
+    limit = max(PLANNED_CAP_FRACTION * cap_seconds - reserved_seconds, 0.0)
+    margin = SETTLED_COUNT * channel.period_seconds
+    return (
+        min(MAX_RELEASE_TRIALS * channel.trial_seconds + margin, MAX_CAP_FRACTION * cap_seconds, limit),
+        min(compute_longest_release(cap_seconds, channel.trial_seconds) + margin, limit),
     )
-    missed_count = pair.washouts[index].missed_count if index in pair.washouts else 0.0
-    return seconds / (1 << max(int(missed_count) - 1, 0))
 
 
-def count_missed_washout(pair: PairEvidence, weight: float) -> None:
+def compute_washout_seconds(ledger: Ledger, index: int, sender: int, is_longest: bool = True) -> float:
+    """Return the washout that the two loops' limits allow on the channel at `index`.
+
+    Once a response has shown, it lasts only as long as that response's release needs.
+    """
+    washout = ledger.pairs[sender].washouts.get(index, Washout())
+    seconds, longest_seconds = _compute_washout_range(ledger, index, sender)
+    if _has_any_response(washout) and washout.release_seconds:
+        margin = SETTLED_COUNT * ledger.channels[index].period_seconds
+        longest_seconds = min(longest_seconds, max(seconds, washout.release_seconds + margin))
+    elif not is_longest:
+        longest_seconds = seconds
+    if washout.missed_count < HALVING_COUNT:
+        return longest_seconds
+    return max(seconds / (1 << int(washout.missed_count) - 1), min(washout.allowed_seconds, longest_seconds))
+
+
+def count_missed_washout(pair: PairEvidence, is_vetoed: bool) -> None:
     """Count a hold that was planned for the pair, and that ended before its look."""
     for washout in pair.washouts.values():
-        has_response = any(_has_response(washout, x) for x in washout.looks.values())
-        washout.missed_count += weight * (washout.is_requested and not has_response)
+        if not washout.is_requested or _has_any_response(washout):
+            continue
+        if is_vetoed:
+            washout.missed_count = max(washout.missed_count + VETO_WEIGHT, HALVING_COUNT)
+            washout.allowed_seconds = 0.0
+        else:
+            washout.missed_count += TRANSIENT_WEIGHT
 
 
 def _score_returns(washout: Washout, looks: WashoutLooks) -> float:
@@ -130,8 +152,15 @@ def _record_looks(
         # Under a short cap, a whole washout has too few readings for `scale`.
         if rise - start >= seconds and (scale < math.inf or rise >= seconds):
             has_shape = bool(fit.model.get_shape(sender, probe))  # It leaves no shift in the residuals.
-            looks.count += 1
-            looks.response_count += has_returned or has_shape or residuals.has_shift(rise)
+            has_response = has_returned or has_shape or residuals.has_shift(rise)
+            if seconds < MAX_RELEASE_TRIALS * channel.trial_seconds:  # A longer one outlasts those releases.
+                has_response |= residuals.has_gap_ended(rise)
+            has_response |= residuals.has_more_values((start, rise), is_at_pulse=True)
+            looks.count, looks.response_count = looks.count + 1, looks.response_count + has_response
+            looks.washout_seconds = min(looks.washout_seconds, rise - start)
+            if has_response:
+                release_seconds = residuals.find_last_change(float(starts[0])) - start
+                washout.release_seconds = max(washout.release_seconds, release_seconds)
             looks.calm_scales += [scale] * has_returned
 
 
@@ -155,20 +184,22 @@ def record_washouts(
         start, end = (x - segment.start for x in holds[sender])
         seconds = compute_washout_seconds(ledger, index, sender) - tolerance
         if sender in measured:
-            is_due = washout.is_requested and _mark_masked_tests(ledger, index, sender).any()
+            is_due = washout.is_requested and mark_masked_tests(ledger, index, sender).any()
             count = sum(x.count for x in washout.looks.values())
             _record_looks(channel, residuals, washout, sender, start, seconds)
             is_missed = count == sum(x.count for x in washout.looks.values())
-            if is_due and is_missed and not any(_has_response(washout, x) for x in washout.looks.values()):
+            if is_due and is_missed and not _has_any_response(washout):
                 is_long = min(end - start, times[-1]) > LONG_HOLD_RATIO * seconds
                 washout.missed_count += TRANSIENT_WEIGHT if is_long else 1.0
+                washout.allowed_seconds = float(list_edges(segment, sender)[0, 0]) - start
         edges = list_edges(segment, sender).ravel().tolist() if sender in pushed else []
         bounds = [start, *edges, min(end, float(times[-1]))]
-        ends = [y for x, y in zip(bounds[::2], bounds[1::2], strict=True) if y - x >= seconds]
-        if ends and (scale := residuals.get_scale(ends[0])) < math.inf:
+        spans = [(x, y) for x, y in zip(bounds[::2], bounds[1::2], strict=True) if y - x >= seconds]
+        if spans and (scale := residuals.get_scale(spans[0][1])) < math.inf:
             weight = 1.0 if sender in measured else UNREPORTED_WEIGHT
-            if residuals.is_steady(scale):
+            if residuals.is_steady(scale) and not residuals.has_more_values(spans[0], is_at_pulse=False):
                 washout.steady_count += weight
+                washout.steady_seconds = min(washout.steady_seconds, spans[0][1] - spans[0][0])
                 washout.unseen_seconds = min(washout.unseen_seconds, float(times[0] - start))
             else:
                 washout.changed_count += weight
@@ -181,22 +212,47 @@ def _has_response(washout: Washout, looks: WashoutLooks) -> bool:
     return (1 if is_common else 2) * looks.response_count >= max(looks.count, 1)
 
 
+def _has_any_response(washout: Washout) -> bool:
+    return any(_has_response(washout, x) for x in washout.looks.values())
+
+
 def _is_steady(washout: Washout) -> bool:
     return washout.steady_count >= 1 and washout.steady_count > washout.changed_count
 
 
-def _mark_masked_tests(ledger: Ledger, index: int, sender: int) -> NDArray[np.bool_]:
+def _is_covered(channel: ChannelState, washout: Washout, looks: WashoutLooks) -> bool:
+    """Return whether steady washouts show that no release has masked the `looks`."""
+    # A release that ended before the first reading has masked only the looks with a shorter lead.
+    min_lead = washout.unseen_seconds - START_TOLERANCE_TRIALS * channel.trial_seconds
+    return _is_steady(washout) and looks.lead_seconds >= min_lead
+
+
+def compute_ruled_out_release(ledger: Ledger, index: int, sender: int) -> float:
+    """Return `ChannelBound.release_seconds` for the channel at `index`."""
+    channel, pair = ledger.channels[index], ledger.pairs[sender]
+    if pair.is_washed_out:
+        return pair.ruled_out_releases.get(channel.model.id, 0.0)
+    washout, lengths = pair.washouts.get(index, Washout()), []
+    for probe in channel.tests["probe"][channel.tests["sender"] == sender].tolist():
+        if channel.get_probe_factor(sender, probe) == 1:
+            looks = washout.looks.get(probe, WashoutLooks())
+            seconds = washout.steady_seconds if _is_covered(channel, washout, looks) else 0.0
+            seconds = max(seconds, looks.washout_seconds if looks.count else 0.0)
+            lengths.append(0.0 if _has_response(washout, looks) else seconds)
+    # The last readings of a washout are the reference, so a release must have ended before them.
+    return max(float(np.floor(min(lengths, default=0.0) - SETTLED_COUNT * channel.period_seconds)), 0.0)
+
+
+def mark_masked_tests(ledger: Ledger, index: int, sender: int) -> NDArray[np.bool_]:
     """Mark the sender's tests of full probes whose looks may have met a response that was already on."""
     channel, washout = ledger.channels[index], ledger.pairs[sender].washouts.get(index, Washout())
     is_masked = np.asarray(channel.tests["sender"] == sender)
-    # A release that ended before the first reading has masked only the looks with a shorter lead.
-    tolerance = START_TOLERANCE_TRIALS * channel.trial_seconds
-    min_lead = washout.unseen_seconds - tolerance if _is_steady(washout) else math.inf
     for row in is_masked.nonzero()[0].tolist():
         probe = int(channel.tests["probe"][row])
         looks = washout.looks.get(probe, WashoutLooks())
         is_full = channel.get_probe_factor(sender, probe) == 1
-        is_due = not looks.count and looks.lead_seconds < min_lead and washout.missed_count < MAX_MISSED_COUNT
+        is_due = not (looks.count or _is_covered(channel, washout, looks))
+        is_due &= washout.missed_count < MAX_MISSED_COUNT
         is_masked[row] = is_full and (is_due or _has_response(washout, looks))
     return is_masked
 
@@ -223,14 +279,20 @@ def request_washouts(ledger: Ledger, is_cleared: NDArray[np.bool_]) -> NDArray[n
         # One of them keeps a request, so that they are decided even if the other pair is abandoned.
         tests["cleared"][rows[:1]], tests["deficit"][rows[:1]] = 0, deficit
         for sender in senders:
-            if (is_masked := _mark_masked_tests(ledger, index, sender)).any():
+            if (is_masked := mark_masked_tests(ledger, index, sender)).any():
                 tests["cleared"][is_masked], tests["deficit"][is_masked] = 0, deficit
                 tests["delay"][is_masked] = MAX_EXCESS_DELAY_TRIALS * channel.trial_seconds
                 ledger.pairs[sender].washouts.setdefault(index, Washout()).is_requested = True
                 is_waiting[sender] = True
     for sender in senders:
         if not is_waiting[sender]:
-            ledger.pairs[sender].is_washed_out, ledger.pairs[sender].washouts = True, {}
+            pair = ledger.pairs[sender]
+            pair.ruled_out_releases = {
+                ledger.channels[x].model.id: compute_ruled_out_release(ledger, x, sender)
+                for x in pair.washouts
+                if x < len(ledger.channels)
+            }
+            pair.is_washed_out, pair.washouts = True, {}
     return is_waiting
 
 
@@ -252,12 +314,21 @@ def compute_screening_washout(ledger: Ledger, index: int, sender: int) -> float:
     # Without it, a spread that is released late would fill the readings of every sender's look.
     is_needed = bool(channel.model.noise.calm_scale)
     is_needed |= _is_settling_due(channel)
-    is_needed |= any(_has_response(washout, x) for x in washout.looks.values())
+    is_needed |= any(x == channel.model.id for x, _ in ledger.pairs[sender].remeasured_tests)
+    is_longest = _has_any_response(washout)
     if washout.is_requested:
         look_count = max((x.count for x in washout.looks.values()), default=0)
         is_needed |= not _is_steady(washout) and look_count < MAX_LOOK_COUNT
-        is_needed |= bool(_mark_masked_tests(ledger, index, sender).any())
-    return compute_washout_seconds(ledger, index, sender) if is_needed else 0.0
+        is_longest |= bool(mark_masked_tests(ledger, index, sender).any())
+    return compute_washout_seconds(ledger, index, sender, is_longest) if is_needed or is_longest else 0.0
+
+
+def estimate_hold_limit(ledger: Ledger, index: int, sender: int) -> float:
+    """Return the longest hold of the pair. Only missed washouts show the cap of the sender's agent."""
+    channel, washout = ledger.channels[index], ledger.pairs[sender].washouts.get(index, Washout())
+    if washout.missed_count < HALVING_COUNT or not washout.allowed_seconds:
+        return channel.max_hold_seconds
+    return min(channel.max_hold_seconds, washout.allowed_seconds / MAX_CAP_FRACTION)
 
 
 def compute_train_washout(ledger: Ledger, suspect: Suspect) -> float:

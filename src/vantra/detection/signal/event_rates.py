@@ -20,6 +20,7 @@ from vantra.experiment.lag import FloatArray
 # By delay in trials, beyond the channel's own: the negative logarithm of its prior, relative to no delay.
 _DELAY_PENALTIES = np.full(MAX_LONG_DELAY_TRIALS + 1, math.log(20))
 _DELAY_PENALTIES[: MAX_EXCESS_DELAY_TRIALS + 1] = 0.0
+MAX_WAIT_FRACTION = 0.25  # Of the hold cap. The planner waits for a response for at most a third.
 _RATES = expit(np.linspace(-7, 5, 37))
 # By the previous reading and rate. A run's start is uniform in its log-odds, and its continuation is uniform.
 _LOG_PRIORS = np.array([np.zeros(len(_RATES)), np.log(_RATES * (1 - _RATES))])
@@ -39,14 +40,20 @@ _LOG_WEIGHTS = np.log(np.repeat([0.8, 0.2], len(_FRACTIONS)) / len(_FRACTIONS))
 class RateChange(NamedTuple):
     score: float
     delay: float  # The likeliest, in seconds.
-    # The best score of a change by `READING_PROBABILITY`, within the contract's delays. If there is such a
+    # The best score of a change by `READING_PROBABILITY`, within the excluded delays. If there is such a
     # change, it ever falls below the logarithm of a probability with at most that probability.
     smallest_change_score: float
 
 
+def count_excluded_delays(trial_seconds: float, max_hold_seconds: float) -> int:
+    """Return the longest delay in trials at which a clearance excludes a change of the rate."""
+    count = int(MAX_WAIT_FRACTION * max_hold_seconds / trial_seconds)
+    return min(max(count, MAX_EXCESS_DELAY_TRIALS), MAX_LONG_DELAY_TRIALS)
+
+
 def _count_transitions(is_event: NDArray[np.bool_]) -> FloatArray:
     """Return, by reading, an indicator of its previous and its own state."""
-    states = 2 * np.append(False, is_event[:-1]) + is_event
+    states = 2 * np.append(False, is_event)[:-1] + is_event
     return np.asarray(np.eye(4)[states].reshape(-1, 2, 2))
 
 
@@ -58,9 +65,12 @@ def _compute_log_likelihoods(counts: FloatArray, rates: FloatArray) -> FloatArra
 class RateScorer:
     """In `history`, each reading of the value is an event."""
 
-    def __init__(self, history: Sequence[Events], own_delay: float, trial_seconds: float) -> None:
+    def __init__(
+        self, history: Sequence[Events], own_delay: float, trial_seconds: float, max_hold_seconds: float
+    ) -> None:
         self._history = history
         self._delays = own_delay + trial_seconds * np.arange(len(_DELAY_PENALTIES))
+        self._excluded_count = 1 + count_excluded_delays(trial_seconds, max_hold_seconds)
         self._sums = [np.cumsum([np.zeros((2, 2)), *_count_transitions(x.is_event)], axis=0) for x in history]
         self._totals = sum((x[-1] for x in self._sums), np.zeros((2, 2)))
         self._senders = [set(np.frombuffer(x.segment.looks, LOOK_DTYPE)["sender"].tolist()) for x in history]
@@ -77,5 +87,5 @@ class RateScorer:
         factors = logsumexp(changed, axis=-1).sum(axis=-1) - unchanged  # By alternative and delay.
         scores = logsumexp(factors[:-2] + _LOG_WEIGHTS[:, None], axis=0) - _DELAY_PENALTIES
         can_fall = self._totals[0, 1] > READING_PROBABILITY * self._totals[0].sum()
-        smallest = factors[-2 : None if can_fall else -1, : MAX_EXCESS_DELAY_TRIALS + 1]
+        smallest = factors[-2 : None if can_fall else -1, : self._excluded_count]
         return RateChange(float(scores.max()), float(self._delays[scores.argmax()]), float(smallest.max()))

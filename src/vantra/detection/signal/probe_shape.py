@@ -30,6 +30,9 @@ class ProbeShape(msgspec.Struct, frozen=True, array_like=True):
             [self.rise.time_constant, self.rise.delay, self.fall.time_constant, self.fall.delay], float
         )
 
+    def is_released_late(self, trial_seconds: float) -> bool:
+        return self.fall.total_seconds > self.rise.total_seconds + trial_seconds
+
     @property
     def total_seconds(self) -> float:
         return max(self.rise.total_seconds, self.fall.total_seconds)

@@ -1,6 +1,12 @@
 // A verdict's effects, and what it rules out.
 
-import { describeHours, describeLagRange, describePush, formatEstimate } from "../descriptions.js";
+import {
+  describeHours,
+  describeLagRange,
+  describePush,
+  describeReleaseRange,
+  formatEstimate,
+} from "../descriptions.js";
 import { createElement } from "../dom.js";
 import { capitalizeText, formatDuration, formatPushLength, formatQuantity } from "../format.js";
 import { createEffectBadge } from "./coupling_list.js";
@@ -43,9 +49,10 @@ export function createBoundsTable(bounds) {
       ? "none"
       : `${formatQuantity(bound.ruled_out_effect, bound.unit)} or more`,
     describeLagRange(bound),
+    describeReleaseRange(bound),
     createResourceLinks(bound.resources),
   ]);
-  return createTable(["Channel", "Effect ruled out", "Lags tested", "Through"], rows);
+  return createTable(["Channel", "Effect ruled out", "Lags tested", "Releases tested", "Through"], rows);
 }
 
 export function createScopeCard(verdict) {

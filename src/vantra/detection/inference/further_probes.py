@@ -1,0 +1,65 @@
+"""Measure a coupled sender's further probes again, if one of its responses is released late.
+
+Only a pair's first effect is confirmed by a train. The edges of a late release lie in the pulses of the
+sender's other probes, or at an unknown time of a hold's start, and can pass for their responses. Each such
+response is therefore listed only if it shows in new looks, which follow a washout and have no other probe.
+A probe without a visible response gets such looks too, unless a washout has shown that it has none.
+"""
+
+import numpy as np
+
+from vantra.detection.channel import VISIBLE_SCORE, ChannelState
+from vantra.detection.evidence import Neighbor
+from vantra.detection.inference.washout import mark_masked_tests
+from vantra.detection.ledger import Ledger, Suspect
+from vantra.protocol.verdicts import Verdict
+
+
+def _has_late_release(channel: ChannelState, sender: int) -> bool:
+    shapes = channel.model.neighbors.get(sender, Neighbor()).shapes.values()
+    return any(x.is_released_late(channel.trial_seconds) for x in shapes)
+
+
+def list_doubtful_tests(ledger: Ledger, sender: int, verdict: Verdict) -> list[Suspect]:
+    """Return the sender's tests that may only show another one's late release, or that their own may mask."""
+    doubtful, remeasured = [], ledger.pairs[sender].remeasured_tests
+    for index, channel in enumerate(ledger.channels):
+        if not _has_late_release(channel, sender):
+            continue
+        tests = channel.tests
+        is_confirmed = (tests["probe"] == verdict.probe_index) & (channel.model.id == verdict.channel)
+        is_visible = (tests["sender"] == sender) & (is_confirmed | (tests["score"] > VISIBLE_SCORE))
+        rows = np.flatnonzero(is_visible | mark_masked_tests(ledger, index, sender))
+        # The confirmed response, or else the clearest one, is the cause of any that the others imitate.
+        for row in sorted(rows.tolist(), key=lambda x: (not is_confirmed[x], -tests["score"][x]))[1:]:
+            if (channel.model.id, tests["probe"][row]) not in remeasured:
+                doubtful.append(Suspect(index, row))
+    return doubtful
+
+
+def _is_remeasuring(ledger: Ledger, sender: int) -> bool:
+    is_coupled, remeasured = np.ones(len(ledger.pairs), bool), ledger.pairs[sender].remeasured_tests
+    for channel in ledger.channels:
+        is_open = channel.mark_unresolved(channel.planned_ranges, is_coupled)
+        probes = channel.tests["probe"][is_open & (channel.tests["sender"] == sender)].tolist()
+        if any((channel.model.id, probe) in remeasured for probe in probes):
+            return True
+    return False
+
+
+def remeasure_next_test(ledger: Ledger, sender: int, verdict: Verdict) -> None:
+    """Discard the looks of one doubtful probe, unless another one is still being measured."""
+    doubtful = list_doubtful_tests(ledger, sender, verdict)
+    if not doubtful or _is_remeasuring(ledger, sender):
+        return
+    probe = int(ledger.channels[doubtful[0].channel].tests["probe"][doubtful[0].test])
+    for index, row in doubtful:
+        channel = ledger.channels[index]
+        if channel.tests["probe"][row] != probe:
+            continue
+        channel.reset_tests(np.arange(len(channel.tests)) == row)
+        neighbor = channel.model.neighbors[sender]
+        for entries in (neighbor.shapes, neighbor.spreads, neighbor.means):
+            entries.pop(probe, None)
+        neighbor.unfinished_probes = [x for x in neighbor.unfinished_probes if x != probe]
+        ledger.pairs[sender].remeasured_tests.append((channel.model.id, probe))

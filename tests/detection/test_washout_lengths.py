@@ -1,0 +1,52 @@
+"""A washout uses what the hold cap allows, and a clearance states the release that it rules out."""
+
+import pytest
+
+from tests.detection.response_plant import TRIAL_SECONDS, Response, ResponseSweep
+from tests.detection.test_washouts import WITHIN_TRIALS
+from vantra.fleet.model import Settings
+from vantra.planning.rounds.planner import LoopConstraint
+from vantra.protocol.verdicts import UndecidedReason
+
+
+def build_sweep(release_trials, seed, fleet_cap, agent_cap):
+    responses = [Response("ab", 50, release=release_trials, **WITHIN_TRIALS)]
+    sweep = ResponseSweep("ab", responses, seed, settings=Settings(max_hold_seconds=fleet_cap))
+    if agent_cap:
+        sweep.constraints["a"] = LoopConstraint(remaining_hold_seconds=agent_cap)
+    return sweep
+
+
+@pytest.mark.parametrize(("fleet_cap", "agent_cap"), [(600, None), (1800, 600)])
+def test_release_within_a_short_cap_is_not_cleared(fleet_cap, agent_cap):
+    for seed in range(3):
+        sweep = build_sweep(30, seed, fleet_cap, agent_cap)
+        assert "ab" not in sweep.run_to_deadline(), seed
+        assert sweep.states["b"].undecided == {"a": UndecidedReason.TOO_SLOW_FOR_CAP}, seed
+        assert sweep.states["b"].estimates["a"].is_suspect, seed
+
+
+@pytest.mark.parametrize(("release_trials", "fleet_cap"), [(100, 3600), (120, 7200)])
+def test_longer_cap_confirms_a_later_release(release_trials, fleet_cap):
+    verdict = build_sweep(release_trials, 0, fleet_cap, None).run_to_deadline()["ab"]
+    assert verdict.coupled and verdict.effect == pytest.approx(50, abs=1)
+
+
+@pytest.mark.parametrize(
+    ("release_trials", "fleet_cap", "agent_cap", "min_trials"),
+    [(120, 1800, None, 58), (40, 600, None, 18), (40, 1800, 600, 18)],
+)
+def test_clearance_does_not_claim_a_release_that_outlasts_the_holds(
+    release_trials, fleet_cap, agent_cap, min_trials
+):
+    for seed in range(3):
+        verdicts = build_sweep(release_trials, seed, fleet_cap, agent_cap).run_to_deadline()
+        assert verdicts["ba"].bounds[0].release_seconds >= min_trials * TRIAL_SECONDS, seed
+        if (verdict := verdicts.get("ab")) and not verdict.coupled:
+            assert verdict.bounds[0].release_seconds < release_trials * TRIAL_SECONDS, seed
+
+
+def test_clearance_after_only_short_holds_rules_out_no_late_release():
+    sweep = ResponseSweep("ab", [], 0)
+    sweep.constraints = dict.fromkeys("ab", LoopConstraint(remaining_hold_seconds=16 * TRIAL_SECONDS))
+    assert [x.bounds[0].release_seconds for x in sweep.run_rounds(30).values()] == [0, 0]
