@@ -19,6 +19,9 @@ From 2% to 37% and from 20% to 70%, all 16 were coupled and within two errors.
 
 **Cost.** Without a coupling, that last step raised the held time from 2.5 to 3.7 hours with 5% timeouts, and from 4.8 to 6.7 with 20%. Channels without exact values pay nothing.
 
-**Left.** Holds do not wait for a delay beyond the contract's: at 8 trials, 7 of 16 were cleared before the last step.
+**Longer delays.** At 8 trials, 7 of 16 were cleared before the last step. A clearance therefore needs that evidence at each delay up to 20 trials, or a quarter of the cap.
+At 8 and at 16 trials, 24 of 24 were coupled and within two errors. Two uncoupled loops with 5% timeouts hold for 4.1 loop-hours.
+
+**Left.** On a channel that has shown no timeout, the few late ones of a single pulse pass for spikes: 3 of 9 were cleared at 16 trials. That is beyond the lag that the verdict states.
 
 **Test.** `test_delayed_rise_of_the_timeout_rate_is_found_and_sized` in `tests/detection/test_value_rates.py`.

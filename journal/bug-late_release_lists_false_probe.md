@@ -1,13 +1,20 @@
-# A response that is released late can be listed for the other probe too
-
-Status: open
+# A response that was released late could be listed for the other probe too
 
 **Found by** an independent test of washouts on real processes. A harm of 50 noise units on the high side was released after 8 trials. In 2 of 19 final
-verdicts, the low probe had an effect too. The pair itself is rightly coupled.
+verdicts, the low probe had an effect too. The pair itself was rightly coupled.
 
-**Trace.** In 20 simulations, one lists the low probe at 49.1 +- 1.3, and two at 0.5 and 0.6, where it has no effect. Only a verdict's first effect is confirmed by a
-train. The others come from screening, where the edge of a response that the sender's trials or the other probe have left on can fall into a pulse.
+**Cause.** Only a verdict's first effect is confirmed by a train. Until the release is modelled, its edges lie in or after the other probe's pulses, and a delayed or
+very slow shape of that probe fits them. That shape then stayed. The many looks also gave chance effects of 0.5 more opportunities to pass three errors.
+The reverse happened too: a true response of the other probe, which the trials kept on, stayed cleared, because a confirmed pair requested no washout.
 
-**Not tried.** Listing a further effect of a sender with a late release only from pulses that followed a washout, or after a train of its own.
+**Fix.** `further_probes.py` discards the looks at each such probe once the pair is confirmed, and measures it alone, after washouts. A late release of a confirmed pair
+needs 4 looks, because two gave 24.5 ± 0.9 for 20. The refit that refines a shape gives its looks the prior of their effect: level shifts had replaced the rise, and left -3.8 ± 7 for 20.
 
-**Test.** `tests/detection/test_late_release_probes.py`, expected to fail.
+| 24 seeds each, two loops | false probes before | after | held loop-hours before | after |
+| --- | --- | --- | --- | --- |
+| Release of 8 trials | 3 | 0 | 6.9 | 7.5 |
+| Release of 20 trials | 2 | 0 | 7.8 | 8.4 |
+
+The hours are without the rule of 4 looks. Pairs without a late release pay nothing.
+
+**Tests.** `tests/detection/test_late_release_probes.py`.

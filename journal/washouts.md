@@ -15,7 +15,7 @@ An earlier remedy for spreads took the calmest 8 readings of the sweep as the no
 - The washout is requested last, when nothing else keeps the pair open. In a large fleet most pairs have had one by then, in the holds of other senders' pulses.
   A washout before every first look would have halved the pulses of the first rounds, and shortened the long ones of slow channels.
 - Calm readings only ever request another washout. They set the noise unit once the same probe has ended them repeatedly, against the rate at which noise rises by itself.
-- The request is a trailing field of the demand, which an earlier leader ignores. Holds without room halve it and then end the wait, so that a rolling upgrade or a daily window stalls no pair.
+- The request is a trailing field of the demand, which an earlier leader ignores. Holds without room [shorten it](bug-short_washout_clears_late_release.md) and then end the wait, so that a rolling upgrade or a daily window stalls no pair.
 
 ## What failed
 
