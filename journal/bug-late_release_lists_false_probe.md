@@ -8,7 +8,8 @@ very slow shape of that probe fits them. That shape then stayed. The many looks 
 The reverse happened too: a true response of the other probe, which the trials kept on, stayed cleared, because a confirmed pair requested no washout.
 
 **Fix.** `further_probes.py` discards the looks at each such probe once the pair is confirmed, and measures it alone, after washouts. A late release of a confirmed pair
-needs 4 looks, because two gave 24.5 ± 0.9 for 20. The refit that refines a shape gives its looks the prior of their effect: level shifts had replaced the rise, and left -3.8 ± 7 for 20.
+needs 4 looks, because two gave 24.5 ± 0.9 for 20. The refit that refines a delayed release gives its looks the prior of their effect: level shifts had replaced the rise, and left -3.8 ± 7 for 20.
+That prior for every shape kept false ones on a delayed channel with strong neighbours, whose noise unit ended at 2.6.
 
 | 24 seeds each, two loops | false probes before | after | held loop-hours before | after |
 | --- | --- | --- | --- | --- |

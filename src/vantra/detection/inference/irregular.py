@@ -26,6 +26,7 @@ from vantra.detection.signal import events
 from vantra.detection.signal.events import SIGNIFICANT_SCORE, Events
 from vantra.detection.signal.probe_shape import ProbeShape, compute_shape_responses
 from vantra.detection.signal.regression import SegmentFit
+from vantra.detection.signal.responses import MAX_EXCESS_DELAY_TRIALS
 from vantra.detection.signal.spread import NEUTRAL_FRACTION, VARIANCE_FACTOR
 from vantra.experiment.lag import FloatArray
 
@@ -150,7 +151,12 @@ class ProbeAnalysis:
         return bool(min(costs[0], model.compute_intermittent_cost(self.start)) - costs.min() > MIN_SHAPE_GAIN)
 
     def refit_segments(self, shape: ProbeShape, effect: float) -> list[SegmentFit]:
-        """The probe's looks get the prior of `effect`, or level shifts could replace one of their edges."""
+        """Looks with a delayed release get the prior of `effect`, or level shifts could replace their edges.
+
+        Those of other shapes do not, because this refit is what refutes a shape that a misfit suggests.
+        """
+        max_delay = shape.rise.delay + MAX_EXCESS_DELAY_TRIALS * self.channel.trial_seconds
+        effect *= shape.fall.delay > max_delay
         (sender, probe), model = self.key, self.channel.build_signal_model()
         neighbor = replace(self.neighbor, shapes=self.neighbor.shapes | {probe: shape})
         model = model._replace(neighbors={**model.neighbors, sender: neighbor})
