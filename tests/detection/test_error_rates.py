@@ -3,6 +3,7 @@
 import math
 import random
 from collections import Counter
+from unittest.mock import patch
 
 import msgspec
 import numpy as np
@@ -10,6 +11,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.detection.sweeps import StrictSweep
+from vantra.detection.inference import budget
 from vantra.detection.inference.cfar import Steps, evaluate_edges
 from vantra.experiment.demand import compute_held_limit
 from vantra.experiment.trains import draw_schedules
@@ -202,12 +204,26 @@ def test_later_sweep_finds_new_couplings_and_clears_resolved_ones():
     )
 
 
-def test_retried_confirmations_share_one_false_alarm_budget():
-    """Screening keeps showing every response, so each pair is retried until its sweep gives up."""
-    settings, false_count = Settings(false_alarm_rate=0.05), 0
+def test_retried_confirmations_share_one_false_alarm_budget(monkeypatch):
+    """Screening keeps showing every response, so pairs are retried.
+
+    72 pairs are too few for the false alarms to reveal a missing debit, so the levels are summed too.
+    """
+    settings, false_count, attempts = Settings(false_alarm_rate=0.05), 0, []
+
+    def record_attempt(*arguments, start_attempt=budget.start_attempt):
+        attempts.append(start_attempt(*arguments))
+        return attempts[-1]
+
+    monkeypatch.setattr(budget, "start_attempt", record_attempt)
     for seed in range(6):
         scenario = build_uniform_scenario(SIGNAL_KINDS["periodic_job"], settings, 4, 1, 20, seed)
-        false_count += sum(x.coupled for x in NullConfirmationSweep(scenario, seed).run_rounds().values())
+        with patch.object(budget, "refund_attempt", wraps=budget.refund_attempt) as refund_attempt:
+            false_count += sum(x.coupled for x in NullConfirmationSweep(scenario, seed).run_rounds().values())
+        refunded = sum(call.args[1].pool_debit for call in refund_attempt.call_args_list)
+        assert len(attempts) > 4 * 3
+        assert sum(x.initial_level for x in attempts) <= 4 * 3 * 0.05 + refunded
+        attempts.clear()
     assert not exceeds_rate(false_count, 6 * 4 * 3, 0.05)
 
 
