@@ -27,8 +27,8 @@ It was run on tests/detection in part, and on tests/planning, tests/simulation a
 | failure | cause | state |
 | --- | --- | --- |
 | An inverse response sized at 15.3 instead of 8.8; an error of 3.8 on an effect of 5 | Two older bugs of [own shapes](bug-imprecise_own_shape_missizes.md) | Fixed |
-| An own delay of 17 s instead of 0 | One own pulse amid exploring neighbours gave a shape with an error of 15%, which replaced a lag with one of 3.5%. | Fixed in [quantum-and-rough-shapes.diff](quantum-and-rough-shapes.diff) |
-| A withdrawn clearance on a quantized sensor | [An older bug](bug-finer_quantum_keeps_noise_unit.md) | Fixed in the same diff |
+| An own delay of 17 s instead of 0 | One own pulse amid exploring neighbours gave a shape with an error of 15%, which replaced a lag with one of 3.5%. | Fixed: a rough shape replaces no precise lag |
+| A withdrawn clearance on a quantized sensor | [An older bug](bug-finer_quantum_keeps_noise_unit.md) | Fixed |
 | Pulses filled 38% of their holds instead of over 40% | The planner took the least width for the gap between pulses too. | Fixed in long-pushes.diff |
 | More frequent spikes were missed | The plant drew no spike in 10 readings, a chance of 1 in 1,024. | Its test allows for it |
 | Five tests of reopened pairs | Their setup needs one pair to stay open, and both ended in the same round. | Its setup ensures that |

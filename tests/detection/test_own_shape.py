@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from tests.detection.linear_plant import STEP_RESPONSES, TRIAL_SECONDS, create_sweep
 from vantra.detection.signal.own_lag import OwnLag
-from vantra.detection.signal.own_shape import learn_own_shape
+from vantra.detection.signal.own_shape import is_shape_outweighed, learn_own_shape
 from vantra.detection.signal.step_response import StepResponse
 from vantra.experiment.lag import Lag
 from vantra.simulation.scoring import exceeds_rate
@@ -73,6 +73,15 @@ def test_slow_response_of_a_strong_neighbor_is_not_learned_as_an_own_shape():
     for seed in range(10):
         noisy = values + np.random.default_rng(seed).normal(0, 0.3, len(values))
         assert learn_own_shape(known, TIMES[: len(values)], noisy, own, others, TRIAL_SECONDS, 0.0) == known
+
+
+def test_rough_shape_does_not_replace_a_precise_lag_of_earlier_holds():
+    earlier = OwnLag(Lag(40.0), 0.035, is_verified=True)
+    rough = replace(earlier, error=0.15, shape=StepResponse(36.0, lagged_fraction=1.6))
+    assert is_shape_outweighed(earlier, rough)
+    assert not is_shape_outweighed(earlier, replace(rough, error=0.07))
+    assert not is_shape_outweighed(replace(earlier, is_outdated=True), rough)
+    assert not is_shape_outweighed(OwnLag(), rough)
 
 
 def test_first_order_hold_discards_a_shape():

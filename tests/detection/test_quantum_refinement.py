@@ -1,12 +1,9 @@
 """A sensor whose first readings lie on a coarser lattice than its own."""
 
-import pytest
-
 from tests.detection.response_plant import ResponseSweep
 from vantra.detection.evidence import decode_evidence
 
 
-@pytest.mark.xfail(strict=True, reason="finer_quantum_keeps_noise_unit")
 def test_noise_unit_follows_a_finer_quantum():
     sweep = ResponseSweep("abcdefghijklmn", [], 0)
     for quantum, own_gain in ((300, 300), (30, 330)):

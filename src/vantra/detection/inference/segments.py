@@ -19,7 +19,7 @@ from vantra.detection.signal import sensor
 from vantra.detection.signal.design import compute_median
 from vantra.detection.signal.kalman import MEDIAN_DEVIATION
 from vantra.detection.signal.own_lag import MIN_RAMP_TRIALS, learn_own_lag
-from vantra.detection.signal.own_shape import learn_own_shape
+from vantra.detection.signal.own_shape import is_shape_outweighed, learn_own_shape
 from vantra.experiment.lag import FloatArray, Lag
 from vantra.protocol.records import Observation, VoidReason
 
@@ -27,6 +27,7 @@ from vantra.protocol.records import Observation, VoidReason
 MAX_READING = 1e18
 # After this many time constants, a trial's effect is below 1% of its size.
 LEAD_TIME_CONSTANTS = 5
+MIN_QUANTUM_RATIO = 1.5  # A finer lattice divides the quantum by at least 2.
 
 
 class Readings(NamedTuple):
@@ -133,6 +134,8 @@ class SegmentBuilder:
         elif model.quantum != quantum:
             channel.model.noise.fitted_count = 0
         sensor.update_resolution(model, values[indexes])
+        # The noise unit includes the rounding error, and the first own pulses can pass for one quantum.
+        channel.model.noise.is_stale |= 0 < model.quantum < quantum / MIN_QUANTUM_RATIO
         is_stuck = sensor.find_stuck_readings(model, values[indexes])
         is_stuck &= ~np.isin(values[indexes], model.caused_values)
         indexes = indexes[~is_stuck]
@@ -165,7 +168,8 @@ class SegmentBuilder:
             known = lag if lag.was_missed or not known.shape else known
         # The response to a ramp has the shape of the ramp, which is not that of the channel.
         if known.shape or (ramp_seconds <= MIN_RAMP_TRIALS * channel.trial_seconds).all():
-            known = learn_own_shape(known, *hold, quantum)
+            estimate = learn_own_shape(known, *hold, quantum)
+            known = known if is_shape_outweighed(channel.model.own_lag, estimate) else estimate
         shape, channel.model.own_lag = channel.model.own_lag.shape, known
         if known.shape != shape:
             apply_own_shape(channel, is_first=shape is None)

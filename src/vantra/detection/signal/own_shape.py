@@ -32,6 +32,8 @@ TIE_LOG_LIKELIHOOD = 2.0  # Within two standard errors, the earlier of `_FAMILIE
 MAX_CORRELATION = 0.95  # At 1, whitening would remove the level's column.
 MAX_GAIN_ERROR = 0.5  # Beyond this, the steady-state gain is within two errors of zero.
 MIN_READ_TIME_CONSTANTS = 2.0  # After the first own edge. A decay then has a seventh of its size left.
+# A hold with a ninth of the information of the earlier ones, which showed no shape, has met a disturbance.
+MAX_ERROR_RATIO = 3.0
 REFERENCE_COUNT = 8  # Readings before the first own pulse.
 MIN_READING_COUNT, MAX_READING_COUNT = 24, 160
 MIN_RELATIVE_DEVIATION = 1e-3  # Of the readings' range. A smaller misfit changes no result.
@@ -294,6 +296,12 @@ def _discard_shape(known: OwnLag) -> OwnLag:
     if known.replaced_estimate and not known.is_outdated:
         return OwnLag(*known.replaced_estimate, is_verified=True)
     return replace(known, shape=None, is_outdated=True, replaced_estimate=None)
+
+
+def is_shape_outweighed(earlier: OwnLag, estimate: OwnLag) -> bool:
+    """Return whether `estimate` has a shape, against a far more precise lag from `earlier` holds."""
+    is_current = earlier.is_verified and not (earlier.is_outdated or earlier.shape)
+    return bool(is_current and estimate.shape and estimate.error > MAX_ERROR_RATIO * earlier.error)
 
 
 def learn_own_shape(
