@@ -46,6 +46,7 @@ class ChangingPlant:
         self.channel_effects = {}  # Further effects, by channel id.
         self.scales = {"first": 1.0, "second": 1.0}  # The channels' unit per noise unit.
         self.load = 0.0  # The value of the sender's first parameter.
+        self.values = {}  # Of all of its parameters.
         self.offline_loops = set()
         self.has_readback = False  # Of `load`.
         self.is_recording = True  # Otherwise the values of the tuners' trials are unknown.
@@ -163,6 +164,7 @@ class ChangingPlant:
         return sorted((x.kind.value, x.receiver) for x in identities)
 
     def _apply_values(self, values):
+        self.values |= values
         self.load = next(iter(values.values()), self.load) if "load" not in values else values["load"]
 
     def _read_channels(self, loop_id):

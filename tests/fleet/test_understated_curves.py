@@ -4,9 +4,11 @@ import asyncio
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
-from tests.fleet.changing_plant import HOUR, ChangingPlant
+from tests.fleet.changing_plant import HOUR, ChangingPlant, build_parameter
 from vantra.protocol.diagnoses import Tolerance
+from vantra.store import diagnoses
 
 FIRST_ALERT = [("coupling", "first")]
 
@@ -51,21 +53,22 @@ def test_growth_under_a_narrower_push_restores_the_alert(plant):
         assert await plant.list_alerts() == FIRST_ALERT
 
 
+@pytest.mark.xfail(strict=True, reason="extrapolated_curve_hides_growth")
 def test_growth_after_an_amplitude_reset_outdates_the_limit(plant):
-    plant.effects["first"] = lambda load: 60 * max(load - 0.2, 0)
-    plant.get_channel("first")["max"] = 135
+    plant.effects["first"] = lambda load: np.interp(load, [0.3, 0.5], [0, 40])
+    plant.effects["second"] = lambda load: 60 * (load > 0.8)
+    plant.get_channel("second")["max"] = 135
 
     @plant.run_script
     async def run_test():
         await plant.remove_harm()
         assert (await plant.get_pair("first")).verdict.amplitude < 1
-        del plant.get_channel("first")["max"]
-        await plant.apply_fleet()
+        plant.effects["second"] = lambda load: 0.0
         await plant.send_request(lambda node: node.amplitudes.reset_amplitude("sender", "operator", ""))
         await plant.run_sweep()
         assert (await plant.get_pair("first")).verdict.amplitude == 1
         assert ((await plant.get_limit()).is_outdated, await plant.list_alerts()) == (False, [])
-        plant.effects["first"] = lambda load: 200 * max(load, 0)
+        plant.effects["first"] = lambda load: 120 * max(load, 0)
         await plant.run_sweep()
         assert ((await plant.get_limit()).is_outdated, await plant.list_alerts()) == (True, FIRST_ALERT)
 
@@ -109,3 +112,62 @@ def test_clearance_of_a_narrower_push_keeps_the_range_of_a_harm_that_the_verdict
         await asyncio.sleep(HOUR)
         assert (await plant.get_pair("first")).status == "uncoupled"
         assert plant.get_range() == (-1, high) and high < 0.3
+
+
+@pytest.mark.xfail(strict=True, reason="joint_probe_hides_weaker_harm")
+def test_weaker_harm_gives_no_complete_limit_under_a_joint_probe(plant):
+    plant.loops["sender"]["parameters"]["fan"] = build_parameter()
+    plant.effects["first"] = lambda load: 60 * max(load, 0)
+
+    @plant.run_script
+    async def run_test():
+        await plant.run_sweep()
+        plant.effects["first"] = lambda load: 60 * max(load - 0.4, 0)
+        await plant.run_diagnosis()
+        assert (await plant.get_limit()).incomplete_receivers == {"first": "inconclusive"}
+
+
+def test_interaction_beyond_the_limits_leaves_them_current_and_complete(plant):
+    plant.loops["sender"]["parameters"]["fan"] = build_parameter()
+    plant.effects["first"] = lambda load: 20 * (load > 0.5) * (1 + max(plant.values.get("fan", 0), 0))
+
+    @plant.run_script
+    async def run_test():
+        await plant.run_sweep()
+        await plant.run_diagnosis()
+        await plant.run_sweep()
+        limit = await plant.get_limit()
+        assert (limit.is_complete, limit.is_outdated) == (True, False)
+
+
+@pytest.mark.xfail(strict=True, reason="offline_helped_receiver_loses_limit")
+def test_helped_receiver_that_is_offline_keeps_its_protection(plant):
+    plant.effects["first"] = lambda load: 400 * max(load, 0)
+    plant.effects["second"] = lambda load: np.interp(load, [0.25, 0.5, 0.75, 1], [0, 30, 0, -20])
+
+    @plant.run_script
+    async def run_test():
+        await plant.run_sweep()
+        await plant.run_diagnosis(senders=("sender",))
+        plant.effects["first"] = lambda load: 80 * max(load - 0.8, 0)
+        await plant.run_sweep()
+        plant.tuner_tasks["second"].cancel()
+        await asyncio.sleep(HOUR)
+        for _ in range(2):
+            await plant.run_diagnosis(is_incremental=True)
+            limit = await plant.get_limit()
+            assert (limit.high < 0.3, [*limit.incomplete_receivers]) == (True, ["second"])
+
+
+@pytest.mark.xfail(strict=True, reason="old_summary_skips_outdated_limit")
+def test_summary_without_curves_gets_them_after_the_next_sweep(plant, monkeypatch):
+    @plant.run_script
+    async def run_test():
+        await plant.run_sweep()
+        with monkeypatch.context() as patch:
+            patch.setattr(diagnoses, "_build_summary", lambda record: replace(record, channels=()))
+            await plant.run_diagnosis()
+        await plant.run_sweep()
+        await asyncio.sleep(60)
+        repository = plant.deployment.nodes[0].coordinator.diagnoses.repository
+        assert [len(x.channels) async for x in repository.iterate_summaries()] == [1]
