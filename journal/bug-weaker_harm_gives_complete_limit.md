@@ -9,6 +9,6 @@
 and beyond their errors, a new result is `inconclusive` for that receiver, so an earlier limit stays. A later verdict outdates the result,
 and its removed harm returns. The readings cannot say which of the two states the plant will be in.
 
-**Cost.** A diagnosis's summary in the store has its fitted curves. Results saved without them are compared by their verdicts alone.
+**Cost.** A diagnosis's summary in the store has its fitted curves.
 
 **Test.** `test_harm_that_is_weaker_during_the_diagnosis_gives_no_complete_limit` in `tests/fleet/test_understated_curves.py`.

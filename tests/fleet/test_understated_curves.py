@@ -53,7 +53,6 @@ def test_growth_under_a_narrower_push_restores_the_alert(plant):
         assert await plant.list_alerts() == FIRST_ALERT
 
 
-@pytest.mark.xfail(strict=True, reason="extrapolated_curve_hides_growth")
 def test_growth_after_an_amplitude_reset_outdates_the_limit(plant):
     plant.effects["first"] = lambda load: np.interp(load, [0.3, 0.5], [0, 40])
     plant.effects["second"] = lambda load: 60 * (load > 0.8)
@@ -114,7 +113,6 @@ def test_clearance_of_a_narrower_push_keeps_the_range_of_a_harm_that_the_verdict
         assert plant.get_range() == (-1, high) and high < 0.3
 
 
-@pytest.mark.xfail(strict=True, reason="joint_probe_hides_weaker_harm")
 def test_weaker_harm_gives_no_complete_limit_under_a_joint_probe(plant):
     plant.loops["sender"]["parameters"]["fan"] = build_parameter()
     plant.effects["first"] = lambda load: 60 * max(load, 0)
@@ -140,7 +138,6 @@ def test_interaction_beyond_the_limits_leaves_them_current_and_complete(plant):
         assert (limit.is_complete, limit.is_outdated) == (True, False)
 
 
-@pytest.mark.xfail(strict=True, reason="offline_helped_receiver_loses_limit")
 def test_helped_receiver_that_is_offline_keeps_its_protection(plant):
     plant.effects["first"] = lambda load: 400 * max(load, 0)
     plant.effects["second"] = lambda load: np.interp(load, [0.25, 0.5, 0.75, 1], [0, 30, 0, -20])
@@ -159,7 +156,6 @@ def test_helped_receiver_that_is_offline_keeps_its_protection(plant):
             assert (limit.high < 0.3, [*limit.incomplete_receivers]) == (True, ["second"])
 
 
-@pytest.mark.xfail(strict=True, reason="old_summary_skips_outdated_limit")
 def test_summary_without_curves_gets_them_after_the_next_sweep(plant, monkeypatch):
     @plant.run_script
     async def run_test():

@@ -39,6 +39,7 @@ from vantra.diagnosis.recordings import Recording
 from vantra.diagnosis.regression import Estimates, estimate_effects
 from vantra.diagnosis.sustained import SustainedTest, find_strong_push
 from vantra.experiment.lag import Lag
+from vantra.protocol.verdicts import Effect
 
 # A side is scanned at as many levels as single pulses can tell apart, within these bounds.
 SCAN_STEP_NOISE_UNITS = 2.5
@@ -55,6 +56,8 @@ MAX_REFINEMENT_COUNT = 6
 SLOW_SEARCH_TRIALS = (4, 12, 40)
 # Of the spread at a push, for the weight of its readings. Too much weight costs more than too little.
 SPREAD_QUANTILE = 0.9
+# Of a joint probe's harm. It is below the fraction from which a result is inconclusive.
+UNEXPLAINED_FRACTION = 0.2
 
 
 class PushRequest(NamedTuple):
@@ -150,6 +153,8 @@ class Assessment:
         self._request_missing(list_scan_pushes(case, self.max_level), 1, case.targets, is_joint=False)
         if not self._request_refinement([x for x in limits if not self._is_limit_at_step(x)], is_joint=False):
             self._check_corners()
+        for target in [] if self.requests else targets:
+            self._measure_interactions(target)
         for target in [] if self.requests else targets:
             self._search_slow_harm(target)
         if not self.requests:
@@ -286,10 +291,7 @@ class Assessment:
         corners = [x for x in dict.fromkeys(build_corner(x, self.levels) for x in orthants) if len(x) > 1]
         targets = self.measured_targets if corners else []
         self._request_missing(corners, CHECK_PULSE_COUNTS[0], targets, is_joint=True)
-        self.joint_estimates = {
-            x: estimate_effects(self._spread_targets[x], self._select_recordings(x, True), self.lags[x])
-            for x in targets
-        }
+        self.joint_estimates = {x: self._estimate_joint_effects(x) for x in targets}
         # A sustained push checks a target's harmful corners anyway.
         sustained_targets = {build_corner(x, self.levels): group for x, group in harmful_orthants.items()}
         for corner in [] if self.requests else corners:
@@ -321,14 +323,42 @@ class Assessment:
                 curves[target] = fit_curve(points, Prior(1.0), self._rng)
         return curves
 
+    def _measure_interactions(self, target: Target) -> None:
+        """Repeat each joint probe whose harm the single parameters do not explain.
+
+        Only that tells an interaction from a harm that has become weaker since the sweep.
+        """
+        level, pushes = round(MAX_LEVEL * target.verdict_amplitude), []
+        for effect in target.effects if level <= self.max_level else ():
+            expected, measured = compute_harm(
+                target.goal, np.array([effect.effect, self._predict_effect(target, effect, level)])
+            ).clip(0)
+            margin = max(UNEXPLAINED_FRACTION * expected, effect.effect_error, target.summary.min_effect)
+            if len(probe := self.case.probes[effect.probe_index]) > 1 and expected - measured > margin:
+                pushes.append(scale_direction(probe, level))
+        self._request_missing(pushes, CHECK_PULSE_COUNTS[0], [target], is_joint=True)
+        if pushes and target not in self.joint_estimates:
+            self.joint_estimates[target] = self._estimate_joint_effects(target)
+
+    def _estimate_joint_effects(self, target: Target) -> Estimates:
+        recordings = self._select_recordings(target, True)
+        return estimate_effects(self._spread_targets[target], recordings, self.lags[target])
+
+    def _predict_effect(self, target: Target, effect: Effect, level: int) -> float:
+        """Return the sum of the single parameters' curves under the probe of `effect`."""
+        sides = split_sides(self.case.probes[effect.probe_index])
+        return target.tolerance * float(
+            sum(np.median(self.curves[target][x].samples[:, level]) for x in sides)
+        )
+
     def _list_missing_harm(self, target: Target) -> list[Direction]:
         """Return the single pushes of a probe whose harm in the verdict the curves do not reproduce."""
         level = round(MAX_LEVEL * target.verdict_amplitude)
         joint = self.joint_estimates.get(target)
         for effect in target.effects if level <= self.max_level else ():
             sides = split_sides(self.case.probes[effect.probe_index])
-            total = sum(np.median(self.curves[target][side].samples[:, level]) for side in sides)
-            effects = np.array([effect.effect, target.tolerance * total, *(joint.effects if joint else ())])
+            total = self._predict_effect(target, effect, level)
+            effects = np.array([effect.effect, total, *(joint.effects if joint else ())])
             expected, *measured = compute_harm(target.goal, effects)
             if expected - CHECK_STANDARD_ERRORS * effect.effect_error > max(
                 2 * max(measured), target.tolerance

@@ -65,12 +65,15 @@ def decode_summary(value: bytes) -> DiagnosisRecord:
 
 def _build_summary(record: DiagnosisRecord) -> DiagnosisRecord:
     channels = (
-        replace(
-            x, curves=tuple(replace(y, points=()) for y in x.curves), joint_checks=(), sustained_checks=()
-        )
+        replace(x, curves=tuple(replace(y, points=()) for y in x.curves), sustained_checks=())
         for x in record.channels
     )
     return replace(record, channels=tuple(channels))
+
+
+def _build_summary_put(record: DiagnosisRecord) -> Put:
+    value = compress_value(_DIAGNOSIS_CODEC.encode(_build_summary(record)))
+    return Put(SUMMARY_PREFIX + record.sender, value)
 
 
 def verify_summary(value: bytes) -> bytes:
@@ -117,13 +120,19 @@ class DiagnosisRepository:
         return record, Compare(key, entry.revision if entry else 0)
 
     async def iterate_summaries(self) -> AsyncIterator[DiagnosisRecord]:
-        """Yield one snapshot of all diagnoses, with only the fitted curves of their channels."""
+        """Yield one snapshot of all diagnoses, without their points and sustained checks."""
         async for page in iterate_pages(self._store, SUMMARY_PREFIX, page_size=_PAGE_SIZE):
             for entry in page.entries:
                 if summary := decode_optional(entry, decode_summary):
                     yield summary
                 elif record := (await self.load_diagnosis(entry.key.removeprefix(SUMMARY_PREFIX)))[0]:
                     yield _build_summary(record)
+
+    async def complete_summary(self, sender: str) -> None:
+        """Add the curves to a summary that an earlier release has saved without them."""
+        record, guard = await self.load_diagnosis(sender)
+        if record:
+            await self._store.commit([guard], [_build_summary_put(record)])
 
     async def finish_sender(
         self,
@@ -153,11 +162,10 @@ class DiagnosisRepository:
                 f"{sender!r}: the diagnosis of sweep {diagnosis.sweep_id} with token {diagnosis.token} "
                 f"cannot replace that of sweep {previous.sweep_id} with token {previous.token}"
             )
-        summary = compress_value(_DIAGNOSIS_CODEC.encode(_build_summary(diagnosis)))
         removed = [
             x for x in await self.load_removed_harms(sender) if x.verdict.receiver in bounded_receivers
         ]
-        operations += Put(SUMMARY_PREFIX + sender, summary), _build_removed_write(sender, removed)
+        operations += _build_summary_put(diagnosis), _build_removed_write(sender, removed)
         key, value = _RESULT_PREFIX + sender, _DIAGNOSIS_CODEC.encode(diagnosis)
         return counts if await save_chunked(self._store, key, value, compares, operations) else None
 

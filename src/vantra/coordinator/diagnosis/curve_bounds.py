@@ -14,29 +14,18 @@ from vantra.coordinator.maps.change_rules import MIN_CHANGE_FRACTION
 from vantra.coordinator.maps.effects import SIGNIFICANT_STANDARD_ERRORS
 from vantra.diagnosis.cases import compute_harm
 from vantra.fleet.topology import Topology
-from vantra.protocol.diagnoses import ChannelDiagnosis, DiagnosisRecord, ResponseCurve
+from vantra.protocol.diagnoses import ChannelDiagnosis, DiagnosisRecord
 from vantra.protocol.verdicts import Effect, UndecidedReason, Verdict
 
-# Beyond its furthest push, a curve continues with its slope over this last fraction of that side.
-EXTRAPOLATION_FRACTION = 0.25
+# Of a push's distance from neutral. A diagnosis rounds its pushes to levels.
+PUSH_TOLERANCE_FRACTION = 0.02
 
 
 def exceeds_curves(topology: Topology, diagnosis: DiagnosisRecord, verdict: Verdict) -> bool:
     """`verdict` must have the diagnosis's units and neutral values. An incomplete curve claims no bound."""
     if verdict.receiver in diagnosis.incomplete_receivers or verdict.sender not in topology.loops:
         return False
-    diagnosed = [x for x in diagnosis.verdicts if x.receiver == verdict.receiver]
     for channel in (x for x in diagnosis.channels if x.receiver == verdict.receiver):
-        # The curves are those of single parameters, so they lack an interaction that was already there.
-        interaction = max(
-            (
-                _compute_excess(channel, effect, push)
-                for old in diagnosed
-                for effect, push in _list_pushes(topology, old, channel)
-                if len(push) > 1
-            ),
-            default=0.0,
-        )
         for effect, push in _list_pushes(topology, verdict, channel):
             sides = (side for curve in channel.curves if curve.parameter in push for side in curve.sides)
             error = math.hypot(effect.effect_error, *(side.largest_effect_error or 0.0 for side in sides))
@@ -45,7 +34,8 @@ def exceeds_curves(topology: Topology, diagnosis: DiagnosisRecord, verdict: Verd
                 SIGNIFICANT_STANDARD_ERRORS * error,
                 channel.min_effect,
             )
-            if _compute_excess(channel, effect, push) - interaction * (len(push) > 1) > margin:
+            values = {name: value for name, (_, value) in push.items()}
+            if _compute_excess(channel, effect.effect, values) - _find_interaction(channel, push) > margin:
                 return True
     return False
 
@@ -58,14 +48,18 @@ def mark_understated_receivers(topology: Topology, diagnosis: DiagnosisRecord) -
 
 
 def list_harmed_receivers(diagnosis: DiagnosisRecord) -> set[str]:
-    """Return those that set a limit or have a harm above their tolerance, whatever their verdicts list."""
+    """Return those that set a limit, exceed their tolerance or are incomplete, whatever their verdicts."""
     causes = {cause[0] for x in diagnosis.limits for cause in (x.low_cause, x.high_cause) if cause}
-    return causes | {
-        channel.receiver
-        for channel in diagnosis.channels
-        for curve in channel.curves
-        if compute_harm(channel.goal, np.array(curve.effects)).max() > channel.tolerance
-    }
+    return (
+        causes
+        | diagnosis.incomplete_receivers.keys()
+        | {
+            channel.receiver
+            for channel in diagnosis.channels
+            for curve in channel.curves
+            if compute_harm(channel.goal, np.array(curve.effects)).max() > channel.tolerance
+        }
+    )
 
 
 def _list_pushes(
@@ -83,17 +77,20 @@ def _list_pushes(
     return pushes
 
 
-def _compute_excess(
-    channel: ChannelDiagnosis, effect: Effect, push: Mapping[str, tuple[float, float]]
-) -> float:
-    """Return by how much the harm of `effect` exceeds that of the curves at `push`."""
-    expected = sum(_evaluate_curve(x, *push[x.parameter]) for x in channel.curves if x.parameter in push)
-    measured_harm, expected_harm = compute_harm(channel.goal, np.array([effect.effect, expected])).clip(0)
+def _find_interaction(channel: ChannelDiagnosis, push: Mapping[str, tuple[float, float]]) -> float:
+    """Return the largest harm beyond the single parameters' curves in a joint check within `push`."""
+
+    def is_within(name: str, value: float) -> bool:
+        neutral, end = push.get(name, (value, value))
+        return end != neutral and 0 <= (value - neutral) / (end - neutral) <= 1 + PUSH_TOLERANCE_FRACTION
+
+    checks = (x for x in channel.joint_checks if all(is_within(*item) for item in x.values.items()))
+    return max((_compute_excess(channel, x.effect, x.values) for x in checks), default=0.0)
+
+
+def _compute_excess(channel: ChannelDiagnosis, effect: float, values: Mapping[str, float]) -> float:
+    """Return by how much the harm of `effect` exceeds that of the curves, which end flat."""
+    curves = (x for x in channel.curves if x.parameter in values)
+    expected = sum(np.interp(values[x.parameter], x.values, x.effects) for x in curves)
+    measured_harm, expected_harm = compute_harm(channel.goal, np.array([effect, expected])).clip(0)
     return max(float(measured_harm - expected_harm), 0.0)
-
-
-def _evaluate_curve(curve: ResponseCurve, neutral: float, value: float) -> float:
-    end = min(max(value, curve.values[0]), curve.values[-1])
-    start = end - EXTRAPOLATION_FRACTION * (end - neutral)
-    first, last = np.interp([start, end], curve.values, curve.effects).tolist()
-    return float(last + (value - end) * (last - first) / (end - start)) if end != start else 0.0

@@ -4,6 +4,7 @@ from collections.abc import Iterable, Mapping, Sequence
 
 from msgspec.structs import replace
 
+from vantra.coordinator.diagnosis.curve_bounds import list_harmed_receivers
 from vantra.coordinator.diagnosis.side_harms import add_side_harms
 from vantra.coordinator.diagnosis.validity import (
     list_measurable_effects,
@@ -103,7 +104,7 @@ def retain_protection(
     `protected` are the unresolved verdicts of `previous`, and `couplings` the sender's, by receiver.
     """
     limits = {x.parameter: x for x in list_valid_limits(fleet, previous) if x.is_narrowed}
-    causes = {cause[0] for x in limits.values() for cause in (x.low_cause, x.high_cause) if cause}
+    harmed = list_harmed_receivers(previous)
     measured = set(diagnosis.receivers) - diagnosis.incomplete_receivers.keys()
     diagnosed = [add_side_harms(fleet, previous, old) for old in protected]
     diagnosis = _retain_unmeasurable_harms(fleet, limits, diagnosed, diagnosis)
@@ -112,7 +113,7 @@ def retain_protection(
         for old in protected
         if old.receiver not in measured
         and list_measurable_effects(fleet, old)
-        and (old.receiver in causes or may_harm(fleet, old))
+        and (old.receiver in harmed or may_harm(fleet, old))
         # A harm that only the diagnosis has found is not refuted by another helpful verdict.
         and not (may_harm(fleet, old) and _is_only_helpful(fleet, couplings.get(old.receiver), old.amplitude))
     ]
