@@ -40,6 +40,7 @@ def diagnose_response(
     max_hold_seconds=1800,
     apply_value=float,
     compute_spread=None,
+    max_lag_seconds=None,
     **summary_fields,
 ):
     """Return the diagnosis and the experiments. The noise unit is 1, and the verdict has no lag.
@@ -49,7 +50,7 @@ def diagnose_response(
     """
     parts = [(compute_effect, lag), *([slow_part] if slow_part else [])]
     sender, rng = sender or create_sender(), np.random.default_rng(seed)
-    receiver = Loop("receiver", ("r",), (Channel("c", goal=goal),))
+    receiver = Loop("receiver", ("r",), (Channel("c", goal=goal, max_lag_seconds=max_lag_seconds),))
     topology = Topology(
         Fleet((Resource("r"),), (sender, receiver), Settings(max_hold_seconds=max_hold_seconds))
     )

@@ -229,3 +229,15 @@ def test_slow_harm_on_a_side_that_short_pulses_help_leaves_a_safe_limit():
     for seed in SEEDS[:3]:
         diagnosis, _ = diagnose_response(lambda a: -4 * a, seed=seed, slow_part=slow_part)
         assert 0 < 12 * diagnosis.limits[0].high <= 1.25 * MIN_EFFECT
+
+
+@pytest.mark.xfail(strict=True, reason="declared_lag_ignored_on_weak_sides")
+@pytest.mark.parametrize(("max_lag_seconds", "is_sustained"), [(0, False), (300, True)])
+def test_helpful_side_is_sustained_unless_short_pulses_cover_the_declared_lag(max_lag_seconds, is_sustained):
+    diagnosis, experiments = diagnose_response(lambda a: 40 * a, max_lag_seconds=max_lag_seconds)
+    pushes = [x.push_values[-1]["a"] for x in experiments if x.is_sustained]
+    assert (-1 in pushes, pushes[-1], diagnosis.incomplete_receivers) == (
+        is_sustained,
+        diagnosis.limits[0].high,
+        {},
+    )
