@@ -231,7 +231,6 @@ def test_slow_harm_on_a_side_that_short_pulses_help_leaves_a_safe_limit():
         assert 0 < 12 * diagnosis.limits[0].high <= 1.25 * MIN_EFFECT
 
 
-@pytest.mark.xfail(strict=True, reason="declared_lag_ignored_on_weak_sides")
 @pytest.mark.parametrize(("max_lag_seconds", "is_sustained"), [(0, False), (300, True)])
 def test_helpful_side_is_sustained_unless_short_pulses_cover_the_declared_lag(max_lag_seconds, is_sustained):
     diagnosis, experiments = diagnose_response(lambda a: 40 * a, max_lag_seconds=max_lag_seconds)
