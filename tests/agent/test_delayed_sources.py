@@ -1,5 +1,7 @@
 """Channels whose dated samples arrive several trials after they were measured."""
 
+import asyncio
+
 import pytest
 from msgspec.structs import replace
 
@@ -84,3 +86,31 @@ async def test_own_push_is_not_blamed_for_a_sample_that_precedes_it(start, expec
     harness.service.assign_round([(PULSE_START, PULSE_END)])
     await sleep_until(HOLD_END)
     assert harness.service.list_void_reasons() == [expected]
+
+
+@pytest.mark.parametrize(
+    ("scrape_trials", "delay_trials"),
+    [
+        pytest.param(
+            12, 0, marks=pytest.mark.xfail(strict=True, reason="repeated_scraped_violation_is_backdated")
+        ),
+        (1, 8),
+    ],
+)
+@use_virtual_time
+async def test_repeated_violation_starts_at_its_first_sample(scrape_trials, delay_trials):
+    def read_temperature():
+        available_at = get_time() - delay_trials * TRIAL_SECONDS
+        measured_at = available_at - (available_at - PULSE_START) % (scrape_trials * TRIAL_SECONDS)
+        value = 50 if PULSE_START - 1 <= measured_at < PULSE_START + 4 * TRIAL_SECONDS else 20
+        return {"temperature": DatedReading(value, measured_at, get_time())}
+
+    harness = await start_harness(GUARDED_LOOP, read=read_temperature)
+    harness.service.assign_round(hold=None, neighbors=[(PULSE_START, PULSE_START + 300)])
+    await sleep_until(PULSE_START + 14 * TRIAL_SECONDS)
+    harness.service.welcome = replace(harness.service.welcome, accepts_repeated_reports=True)
+    harness.service.connection.close()
+    await asyncio.sleep(TRIAL_SECONDS)
+    [violation] = [x for x in harness.service.list_messages(GuardrailViolation) if x.age_seconds]
+    onset = violation.time - violation.duration_seconds - SERVICE_OFFSET
+    assert onset == pytest.approx(PULSE_START, abs=0.1)

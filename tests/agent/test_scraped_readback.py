@@ -3,6 +3,7 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from tests.agent.equipment import TRIAL_SECONDS, Equipment, compute_slew_excess, create_ramping_loop
 from tests.agent.harness import (
@@ -14,9 +15,11 @@ from tests.agent.harness import (
     PULSE_END,
     PULSE_START,
     SERVICE_OFFSET,
+    SETTINGS,
     TUNED,
     get_time,
     sleep_until,
+    start_harness,
     use_virtual_time,
 )
 from tests.agent.test_restores import start_tuned_harness
@@ -308,3 +311,41 @@ async def test_ramp_does_not_continue_from_a_position_that_the_tuner_has_replace
     await asyncio.sleep(200)
     assert set(plant.list_values(since=written_at)) == {TUNED}
     assert harness.service.list_messages(ReleaseLease)
+
+
+async def start_short_trials(plant, scrape_seconds, loop=LOOP):
+    """Trials last 1 s and the pulse 5 s. Samples arrive 4 s after their timestamps."""
+
+    def read_parameters():
+        scraped_at = get_time() // 1 - 4
+        value = plant.get_value_at(scraped_at + scrape_seconds)
+        return {"setpoint": DatedReading(value, scraped_at, get_time())}
+
+    settings = replace(SETTINGS, trial_seconds=1.0)
+    harness = await start_harness(loop, settings=settings, plant=plant, read_parameters=read_parameters)
+    harness.service.assign_round([(PULSE_START, PULSE_START + 5)], hold=(PULSE_START - 30, PULSE_START + 30))
+    return harness
+
+
+@pytest.mark.xfail(strict=True, reason="other_writer_before_edge_is_missed")
+@pytest.mark.parametrize(
+    ("rate", "fraction", "delay_seconds"),
+    [(None, 0.2, 1.5), (None, 0, 1.5), (None, 0.2, 3.5), (10, 0.2, 1.5)],
+)
+@use_virtual_time
+async def test_delayed_sample_of_another_writer_before_an_edge_ends_the_hold(rate, fraction, delay_seconds):
+    plant = Equipment()
+    harness = await start_short_trials(plant, 0, create_ramping_loop(rate))
+    await sleep_until(PULSE_START + delay_seconds)
+    plant.set_value(NEUTRAL + fraction * (plant.value - NEUTRAL))
+    await sleep_until(PULSE_START + 100)
+    assert harness.service.list_observations()[0].abort_reason is VoidReason.ACTUATOR_ERROR
+
+
+@pytest.mark.parametrize("scrape_seconds", [0, 0.6, 3.5])
+@use_virtual_time
+async def test_scrape_may_last_several_short_trials(scrape_seconds):
+    harness = await start_short_trials(Equipment(), scrape_seconds)
+    await sleep_until(PULSE_START + 100)
+    assert harness.service.list_void_reasons() == [None]
+    assert harness.service.list_observations()[0].abort_reason is None

@@ -14,6 +14,8 @@ from tests.agent.harness import (
     NEUTRAL,
     PULSE_END,
     PULSE_START,
+    TUNED,
+    get_time,
     sleep_until,
     start_watchdog,
     use_virtual_time,
@@ -87,6 +89,12 @@ async def start_ramped_push(plant, **fields):
     return harness
 
 
+async def kill_watched_agent(harness, read_parameters):
+    start_watchdog(harness, read_parameters=read_parameters)
+    await asyncio.sleep(0.01)
+    harness.agent.terminate()
+
+
 @use_virtual_time
 async def test_watchdog_ends_a_push_without_waiting_for_a_sample():
     plant = ScrapedEquipment(120, phase=PULSE_START + 99)
@@ -147,3 +155,40 @@ async def test_record_is_loaded_only_under_its_lock_and_a_failed_save_deletes_it
     with pytest.raises(OSError, match="no space"):
         await storage.save_last_write(record)
     assert storage.load_last_write() is None
+
+
+@pytest.mark.xfail(strict=True, reason="stale_journal_returns_loop_to_extreme")
+@pytest.mark.parametrize("successor", ["agent", "watchdog"])
+@pytest.mark.parametrize("outage_seconds", [30, 250, 2 * CAP_SECONDS])
+@use_virtual_time
+async def test_successor_does_not_repeat_a_push_that_an_operator_has_ended(outage_seconds, successor):
+    restart_time = PULSE_START + 100 + outage_seconds
+    plant = ScrapedEquipment(120, phase=restart_time - 10)
+    harness = await start_ramped_push(plant)
+    harness.agent.terminate()
+    await sleep_until(restart_time - 5)
+    plant.set_value(NEUTRAL)
+    await sleep_until(restart_time)
+    if successor == "agent":
+        await harness.start_agent(read_parameters=plant.read_parameters, max_apply_seconds=5)
+    else:
+        start_watchdog(harness, read_parameters=plant.read_parameters)
+    await asyncio.sleep(CAP_SECONDS)
+    assert plant.value == TUNED
+    assert all(min(NEUTRAL, TUNED) <= x <= max(NEUTRAL, TUNED) for x in plant.list_values(since=restart_time))
+
+
+@pytest.mark.xfail(strict=True, reason="stale_journal_returns_loop_to_extreme")
+@use_virtual_time
+async def test_direct_return_without_a_readback_replaces_the_record_of_the_push():
+    def read_parameters():
+        if get_time() < PULSE_START + 130:
+            raise ConnectionError("the source is unavailable")
+        return plant.read_parameters()
+
+    plant = ScrapedEquipment(120, phase=PULSE_START + 99)
+    harness = await start_ramped_push(plant)
+    await kill_watched_agent(harness, read_parameters)
+    await asyncio.sleep(200)
+    assert set(plant.list_values(since=PULSE_START + 100)) == {NEUTRAL}
+    assert harness.storage.load_last_write().values == {"setpoint": NEUTRAL}

@@ -178,3 +178,35 @@ async def test_guardrail_on_the_worker_of_the_sender_still_acts_on_a_full_store(
     monitor.send_message(VIOLATION)
     await asyncio.sleep(1)
     assert get_reasons(sender) == {VoidReason.GUARDRAIL}
+
+
+@pytest.mark.parametrize(
+    ("onset_seconds", "expected"),
+    [
+        (-1, {"a": 0.5}),
+        pytest.param(
+            40,
+            {"b": 0.5},
+            marks=pytest.mark.xfail(strict=True, reason="push_ended_as_preexisting_is_not_blamed"),
+        ),
+    ],
+)
+@run_on_cluster
+async def test_push_that_an_older_violation_has_ended_is_a_suspect_of_later_ones(
+    cluster, onset_seconds, expected
+):
+    agents, _, second = await complete_first_experiment(cluster, "b")
+    grant = await agents["b"].acquire_lease(second)
+    for _ in range(4):
+        await asyncio.sleep(TRIAL_SECONDS)
+        agents["monitor"].send_message(GuardrailHeartbeat())
+    await agents["b"].release_lease(
+        second, grant.token, pulses=(), void_reason=VoidReason.GUARDRAIL_PREEXISTING
+    )
+    assert (await cluster.read_lease(second)).void_reason is VoidReason.GUARDRAIL_PREEXISTING
+    await asyncio.sleep(TRIAL_SECONDS)
+    agents["monitor"].send_message(
+        GuardrailViolation("temperature", 51, second.start + onset_seconds, time_error=0.0)
+    )
+    await asyncio.sleep(1)
+    assert await read_amplitudes(cluster.nodes[2]) == expected
