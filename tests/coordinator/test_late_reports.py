@@ -180,17 +180,7 @@ async def test_guardrail_on_the_worker_of_the_sender_still_acts_on_a_full_store(
     assert get_reasons(sender) == {VoidReason.GUARDRAIL}
 
 
-@pytest.mark.parametrize(
-    ("onset_seconds", "expected"),
-    [
-        (-1, {"a": 0.5}),
-        pytest.param(
-            40,
-            {"b": 0.5},
-            marks=pytest.mark.xfail(strict=True, reason="push_ended_as_preexisting_is_not_blamed"),
-        ),
-    ],
-)
+@pytest.mark.parametrize(("onset_seconds", "expected"), [(-1, {"a": 0.5}), (40, {"b": 0.5})])
 @run_on_cluster
 async def test_push_that_an_older_violation_has_ended_is_a_suspect_of_later_ones(
     cluster, onset_seconds, expected

@@ -32,9 +32,8 @@ GUARD_TRIALS = 0.5
 # A lease that is not renewed expires within one `lease_seconds`, and a scan finds it within another.
 QUARANTINE_DELAY_LEASES = 2
 MAX_LATE_WRITE_COUNT = 10_000  # Bounds what a faulty agent can add to the ledger.
-_REASONS_WITHOUT_PUSH = frozenset(
-    {VoidReason.GUARDRAIL_PREEXISTING, VoidReason.LATE_GRANT, VoidReason.LEASE_DENIED, VoidReason.NOT_STARTED}
-)
+# Not `GUARDRAIL_PREEXISTING`: a delayed sample or report ends a push that is in force with that reason.
+_REASONS_WITHOUT_PUSH = frozenset({VoidReason.LATE_GRANT, VoidReason.LEASE_DENIED, VoidReason.NOT_STARTED})
 
 
 def compute_push_end(lease: Lease) -> float:
