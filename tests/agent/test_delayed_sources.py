@@ -88,15 +88,7 @@ async def test_own_push_is_not_blamed_for_a_sample_that_precedes_it(start, expec
     assert harness.service.list_void_reasons() == [expected]
 
 
-@pytest.mark.parametrize(
-    ("scrape_trials", "delay_trials"),
-    [
-        pytest.param(
-            12, 0, marks=pytest.mark.xfail(strict=True, reason="repeated_scraped_violation_is_backdated")
-        ),
-        (1, 8),
-    ],
-)
+@pytest.mark.parametrize(("scrape_trials", "delay_trials"), [(12, 0), (1, 8)])
 @use_virtual_time
 async def test_repeated_violation_starts_at_its_first_sample(scrape_trials, delay_trials):
     def read_temperature():

@@ -18,8 +18,9 @@ class _Episode:
     """Consecutive readings that violate one guardrail. Times are local."""
 
     violation: GuardrailViolation  # The last one.
-    start: float
-    end: float
+    start: float  # When the first one was measured.
+    measured_at: float  # Of the last one. A node derives that time from `violation.time`.
+    end: float  # When the last one was read.
 
 
 class GuardrailReports:
@@ -33,14 +34,17 @@ class GuardrailReports:
         self._read_at = -math.inf
         self._is_within_limits = False
 
-    def send_reading(self, violations: list[GuardrailViolation]) -> None:
+    def send_reading(self, violations: list[GuardrailViolation], read_time: float) -> None:
+        """`read_time` is service time. The time of a violation in a dated sample precedes it."""
         context, now = self._context, self._context.now
         self._discard_outdated_readings()
         is_consecutive = now - self._read_at <= MAX_READING_GAP_TRIALS * context.configuration.trial_seconds
         for violation in violations:
             episodes = self._episodes[violation.channel, math.isnan(violation.value)]
             is_continued = is_consecutive and episodes and episodes[-1].end == self._read_at
-            episodes.append(_Episode(violation, episodes.pop().start if is_continued else now, now))
+            measured_at = now - max(read_time - violation.time, 0.0)
+            start = episodes.pop().start if is_continued else measured_at
+            episodes.append(_Episode(violation, start, measured_at, now))
         self._read_at, self._is_within_limits = now, not violations
         context.messages += violations or [GuardrailHeartbeat()]
 
@@ -50,7 +54,10 @@ class GuardrailReports:
         self._discard_outdated_readings()
         for episode in sorted((x for row in self._episodes.values() for x in row), key=lambda x: x.end):
             if 0 <= now - episode.end <= configuration.settings.max_hold_seconds:
-                age_seconds, duration_seconds = now - episode.end, max(episode.end - episode.start, 0.0)
+                age_seconds, duration_seconds = (
+                    now - episode.end,
+                    max(episode.measured_at - episode.start, 0.0),
+                )
                 context.messages.append(
                     replace(episode.violation, age_seconds=age_seconds, duration_seconds=duration_seconds)
                 )

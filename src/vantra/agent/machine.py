@@ -267,7 +267,7 @@ class AgentMachine:
         self._sampler.start_due_read()
         if (guardrails := context.configuration.guardrails) and self._sampler.detect_overdue_read():
             self._guardrail_reports.send_reading(
-                list_violations(guardrails, Sample(context.service_time, 0.0, {}))
+                list_violations(guardrails, Sample(context.service_time, 0.0, {})), context.service_time
             )
 
     def _configure_loop(self, loop: Loop, settings: Settings) -> None:
@@ -439,7 +439,7 @@ class AgentMachine:
         self.sender.handle_guardrail_result(violation)
         self.has_changed |= violation is not None
         if violation or self._monitor_origin is not None:
-            self._guardrail_reports.send_reading(violations)
+            self._guardrail_reports.send_reading(violations, sample.time)
         if violation is None:
             self._violated_since = math.inf
         elif not math.isnan(violation.value):
