@@ -18,6 +18,6 @@ both ramps. Near the cap, the marker has an earlier deadline for the push, which
 Keeping the position in the marker: a watchdog does not write the marker, so its successor would not see its steps.
 
 **Cost.** A loop with both options saves a small file at each step, five times a trial. No write waits for it. After a failed write, a failed save or
-a reboot, a ramp still waits for a sample.
+a reboot, a ramp still waits for a sample. [A later fix](bug-stale_journal_returns_loop_to_extreme.md) limits when a record counts.
 
 **Tests.** `tests/agent/test_write_journal.py`.

@@ -4,7 +4,7 @@
 
 **Cause.** A sample was taken to show the value of at most a tenth of a trial after its timestamp.
 
-**Fix.** A sample contradicts no write if the agent's own writes of the next trial, or the next 10 s, explain its value. Any other value still ends the hold.
+**Fix.** A sample contradicts no write if the agent's own writes of the next trial, or the next 10 s, explain its value. That accepted too much, and [was narrowed](bug-other_writer_before_edge_is_missed.md).
 
 **Cost.** Another writer is missed if it sets that same value within that time before an edge, and the sample arrives after the edge.
 

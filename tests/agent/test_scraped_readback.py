@@ -327,7 +327,6 @@ async def start_short_trials(plant, scrape_seconds, loop=LOOP):
     return harness
 
 
-@pytest.mark.xfail(strict=True, reason="other_writer_before_edge_is_missed")
 @pytest.mark.parametrize(
     ("rate", "fraction", "delay_seconds"),
     [(None, 0.2, 1.5), (None, 0, 1.5), (None, 0.2, 3.5), (10, 0.2, 1.5)],

@@ -106,6 +106,14 @@ async def test_watchdog_ends_a_push_without_waiting_for_a_sample():
 
 
 @use_virtual_time
+async def test_watchdog_that_sees_the_agent_die_needs_no_recent_sample():
+    plant = ScrapedEquipment(120, phase=PULSE_START + 80)
+    await kill_watched_agent(await start_ramped_push(plant), plant.read_parameters)
+    await asyncio.sleep(RAMP_SECONDS + 2 * TRIAL_SECONDS / 3)
+    assert plant.value == NEUTRAL and compute_slew_excess(plant.list_writes(), RATE) <= MAX_SLEW_EXCESS
+
+
+@use_virtual_time
 async def test_restarted_watchdog_continues_the_ramp_of_its_predecessor():
     plant = ScrapedEquipment(120, phase=PULSE_START + 101)
     harness = await start_ramped_push(plant)
@@ -157,7 +165,6 @@ async def test_record_is_loaded_only_under_its_lock_and_a_failed_save_deletes_it
     assert storage.load_last_write() is None
 
 
-@pytest.mark.xfail(strict=True, reason="stale_journal_returns_loop_to_extreme")
 @pytest.mark.parametrize("successor", ["agent", "watchdog"])
 @pytest.mark.parametrize("outage_seconds", [30, 250, 2 * CAP_SECONDS])
 @use_virtual_time
@@ -178,7 +185,6 @@ async def test_successor_does_not_repeat_a_push_that_an_operator_has_ended(outag
     assert all(min(NEUTRAL, TUNED) <= x <= max(NEUTRAL, TUNED) for x in plant.list_values(since=restart_time))
 
 
-@pytest.mark.xfail(strict=True, reason="stale_journal_returns_loop_to_extreme")
 @use_virtual_time
 async def test_direct_return_without_a_readback_replaces_the_record_of_the_push():
     def read_parameters():

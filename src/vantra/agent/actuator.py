@@ -130,6 +130,7 @@ class Actuator:
         self._confirmed_directions: set[tuple[str, bool]] = set()
         self.hold_moves: list[Move] = []  # Those that have started in this hold, unless a sample refutes one.
         self.unchecked_call: Call | None = None  # A read-back whose sample predates the last write.
+        self.has_long_scrapes = False  # A sample has shown a write of over a trial after its timestamp.
         self.noisy_names: set[str] = set()  # Parameters whose read-back varies between two writes.
         self._settled_readings: dict[str, set[float]] = {}  # By parameter, since the agent took control.
         self.revoked_token: int | None = None  # Sent with writes until one is confirmed.
@@ -299,7 +300,7 @@ class Actuator:
         if marker.hold or marker.tuner_values:
             self._adopted_at = self._context.now
         if marker.hold:
-            self.journal.adopt_hold(marker.hold)
+            self.journal.adopt_hold(marker.hold, has_push=marker.push is not None)
             for name, reading in (marker.hold.neutral_readings or {}).items():
                 self.rounded_readings[name, marker.hold.neutral_values[name]] = reading
 
@@ -539,9 +540,8 @@ class Actuator:
         if is_complete and call.sample_times:
             is_return = move.token is None and not move.is_entry
             needs_position = is_stale and (self.position is None or not self._is_continuing(move))
-            reading = (
-                self.journal.infer_reading(call, includes_own_write=is_return and needs_position) or reading
-            )
+            includes_own_write = is_return and needs_position
+            reading = self.journal.infer_reading(call, self._adopted_at, includes_own_write) or reading
         if move is not self.move:
             pass  # The next move starts its own read.
         elif self._read_purpose is _ReadPurpose.VERIFICATION and (

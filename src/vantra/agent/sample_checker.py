@@ -4,11 +4,12 @@ import math
 
 from vantra.agent.actuator import Actuator, Move
 from vantra.agent.context import Call, Context
-from vantra.agent.readback import compute_tolerance
+from vantra.agent.readback import compute_tolerance, is_plausible_rounding
 
 # A scrape usually reads its value at most this long after its timestamp.
 SCRAPE_DURATION_TRIALS = 0.1
-# A slow one does so within a trial, or within Prometheus's default `scrape_timeout`.
+# A slow one does so within a trial. If a sample has shown a longer one, the bound is Prometheus's default
+# `scrape_timeout`.
 SCRAPE_TIMEOUT_SECONDS = 10.0
 # As for a direct read-back, the actuator may take this long to show a write.
 SETTLING_TRIALS = 0.5
@@ -48,14 +49,34 @@ class SampleChecker:
     def _may_show_later_move(self, name: str, value: float, move: Move, sampled_at: float) -> bool:
         """Return whether a slow scrape may have read `value` after the write that followed `move`."""
         actuator, configuration = self._actuator, self._context.configuration
-        latest = sampled_at + max(configuration.settings.trial_seconds, SCRAPE_TIMEOUT_SECONDS)
-        levels = [
-            actuator.get_expected_reading(name, x.target[name])
-            for x in actuator.hold_moves
-            if name in x.target and (move.started_at or -math.inf) <= (x.started_at or math.inf) <= latest
-        ]
-        tolerance = self._tolerance_factor * compute_tolerance(configuration.loop.parameters[name], value)
-        return len(levels) > 1 and min(levels) - tolerance <= value <= max(levels) + tolerance
+        parameter, trial_seconds = configuration.loop.parameters[name], configuration.settings.trial_seconds
+        tolerance = self._tolerance_factor * compute_tolerance(parameter, value)
+        targets: list[float] = []  # Of the hold's moves before `later`.
+        for later in actuator.hold_moves:
+            if name not in later.target or later.started_at is None:
+                continue
+            target, delay_seconds = later.target[name], later.started_at - sampled_at
+            if targets and later is not move and later.started_at >= move.written_at:
+                origin, expected = (actuator.get_expected_reading(name, x) for x in (targets[-1], target))
+                is_target = abs(value - expected) <= tolerance
+                # Another writer may restore neutral or an earlier push, but does not anticipate a new one.
+                if (
+                    is_target
+                    and target not in targets
+                    and trial_seconds < delay_seconds <= SCRAPE_TIMEOUT_SECONDS
+                ):
+                    actuator.has_long_scrapes = True
+                is_step = configuration.ramp_seconds > 0 and (
+                    min(origin, expected) - tolerance <= value <= max(origin, expected) + tolerance
+                )
+                is_rounded = not actuator.has_confirming_reading(name, target) and is_plausible_rounding(
+                    parameter, target, value
+                )
+                max_seconds = max(trial_seconds, SCRAPE_TIMEOUT_SECONDS if actuator.has_long_scrapes else 0.0)
+                if (is_target or is_step or is_rounded) and delay_seconds <= max_seconds:
+                    return True
+            targets.append(target)
+        return False
 
     def _accept_sample(
         self, name: str, value: float, move: Move, previous: Move | None, is_settled: bool

@@ -64,8 +64,9 @@ class WatchdogMachine:
         if (marker, is_locked) == (self._marker, self._is_locked):
             return
         context = self.context
-        self._marker, self._is_locked, self.has_changed = marker, is_locked, True
         self._actuator = Actuator(context)
+        self._actuator.journal.is_takeover_immediate = self._is_locked and not is_locked
+        self._marker, self._is_locked, self.has_changed = marker, is_locked, True
         self._actuator.is_exclusive = not is_locked
         self._controller = Controller(context)
         self.release = self._target = None
