@@ -6,14 +6,7 @@ Status: open
 
 **Cause.** Without `limits`, the fleet is the agent's only source of a safe range.
 
-**Fixed for tuners that declare a search range,** by `narrow_range` or by an Optuna distribution under `wrap_objective`. The agent refuses a hold or push beyond
-both that range and the first range that the fleet gave it, which the marker keeps across restarts. The first range is needed because a study may search less than
-the fleet pushes, and those programs must keep their verdicts. The cost: after a widening beyond both, the owner has to set `limits` or widen the search.
-An `apply` that validates its values and raises `WriteRejectedError` protects its loop as well.
-
-**Open for the others,** whose agent has no range from its owner, and for a fleet that is wrong from the start.
-
-**Tried for those.** Two defaults, as prototypes in a sweep of three loops after an operator has widened their ranges:
+**Tried.** Two defaults, as prototypes in a sweep of three loops after an operator has widened their ranges:
 
 | default | widened 1.1 times | twice | ten times |
 | --- | --- | --- | --- |
@@ -22,6 +15,10 @@ An `apply` that validates its values and raises `WriteRejectedError` protects it
 
 Widening a range is documented use, so each default leaves some documented program without verdicts until its owner restarts it. And each accepts a harmful range that is
 within its factor, or that a restarted process sees first. No default can do better: a right and a wrong widening reach the agent as the same message. Neither was kept.
+
+**Built and undone.** An agent whose tuner declares a search range, by `narrow_range` or Optuna, refused values beyond both that range and the fleet's first one.
+A search range says nothing about safety, and the manual's own is narrower than its fleet's. After an ordinary widening, such a loop's pairs got no verdict,
+which failed `tests/fleet/test_every_field.py`. A widening already needs the operator's confirmation, so that was the worse fault.
 
 **Other options:**
 
@@ -33,4 +30,4 @@ within its factor, or that a restarted process sees first. No default can do bet
 The agent cannot tell a legitimate change of the fleet from a wrong one without a range from its owner. The documentation
 of `limits` gave `low` and `high` as its default, which suggested a local check; it states that there is none.
 
-**Test.** `tests/agent/test_restores.py::test_operator_cannot_widen_the_range_of_an_agent_without_limits`, expected to fail. `tests/agent/test_search_ranges.py` covers the fixed part.
+**Test.** `tests/agent/test_restores.py::test_operator_cannot_widen_the_range_of_an_agent_without_limits`, expected to fail.

@@ -142,10 +142,3 @@ def test_only_an_undisturbed_attempt_fails_its_trial(agent, machine):
     attempts, study = [(True, None), (False, 1.0), (False, None)], optuna.create_study()
     study.optimize(wrap_objective(agent, measure_objective), n_trials=2, catch=TimeoutError)
     assert [(trial.state.name, trial.value) for trial in study.trials] == [("COMPLETE", 1.0), ("FAIL", None)]
-
-
-def test_suggested_distribution_is_the_search_range(agent, machine):
-    objective = wrap_objective(agent, lambda trial: trial.suggest_float("setpoint", 17, 25))
-    optuna.create_study().optimize(objective, n_trials=1)
-    find_violation = machine.context.search_ranges.find_violation
-    assert [x for x in (15, 16, 25, 26) if find_violation({"setpoint": x})] == [15, 26]

@@ -177,17 +177,12 @@ class AsyncAgent:
         """The `(minimum, maximum)` of each parameter that a diagnosis narrows. The agent enforces none."""
         return dict(self._machine.recommendation.ranges)
 
-    def record_search_range(self, parameter: str, minimum: float, maximum: float) -> None:
-        """Without `limits`, refuse later ranges of the fleet that exceed both this one and the first."""
-        self._machine.context.search_ranges.record_search_range(parameter, minimum, maximum)
-
     def narrow_range(self, parameter: str, minimum: float, maximum: float) -> tuple[float, float]:
         """Return `minimum` and `maximum`, each clamped to the recommended range of `parameter`, if any.
 
         That range is rounded inward to the parameter's step. Without one it is rounded to integers if
         `minimum`, `maximum` and all values that the agent has seen of the parameter have the type `int`.
         """
-        self.record_search_range(parameter, minimum, maximum)
         narrowed = minimum, maximum
         if bounds := self._machine.recommendation.ranges.get(parameter):
             context = self._machine.context

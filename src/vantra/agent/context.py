@@ -5,10 +5,9 @@ from enum import StrEnum
 from typing import Any
 
 from vantra.agent.clock_offset import ClockOffset
-from vantra.agent.limits import LoopConfiguration, Values
+from vantra.agent.limits import LoopConfiguration
 from vantra.agent.marker import WriteRecord
 from vantra.agent.resolution import Resolution
-from vantra.agent.search_ranges import SearchRanges
 from vantra.protocol.messages import AgentMessage
 
 _TIME_RESOLUTION_SECONDS = 1e-6
@@ -84,7 +83,6 @@ class Context:
         self.has_veto = CallKind.CAN_PARTICIPATE in callbacks
         self.has_controller = CallKind.RESUME_CONTROLLER in callbacks
         self.resolution = Resolution(configuration.owner_limits.steps, configuration.owner_limits.ranges)
-        self.search_ranges = SearchRanges()
         self.speed = speed  # Plant seconds per event-loop second, for network timeouts.
         self.clock = ClockOffset()
         self.needs_clock_sync = False
@@ -120,11 +118,6 @@ class Context:
     def call_timeout_seconds(self) -> float:
         """One trial, but at least one event-loop second."""
         return max(self.configuration.trial_seconds, self.speed)
-
-    def find_violation(self, values: Values) -> str | None:
-        """Describe why the owner allows no hold or push at `values`, if that is so."""
-        limits = self.configuration.owner_limits
-        return (self.search_ranges if limits.ranges is None else limits).find_violation(values)
 
     def record_sample_age(self, seconds: float) -> None:
         self.has_dated_readback = True

@@ -227,7 +227,9 @@ class LocalHold:
             if context.poll_pending_call(self._call):
                 return
         # With the fleet's neutral outside its owner's limits, a sender skips its pushes and only receives.
-        if not self.experiments or context.find_violation(configuration.loop.get_neutral_values()):
+        if not self.experiments or configuration.owner_limits.find_violation(
+            configuration.loop.get_neutral_values()
+        ):
             self._hold_values = context.resolution.round_values(
                 configuration.loop, self._tuner.hold_values or {}, {}
             )
@@ -506,4 +508,4 @@ def find_hold_problem(context: Context, neutral: Values) -> str | None:
         return f"the loop has the parameters {sorted(neutral)}, but apply is not set"
     if context.configuration.ramp_seconds and not context.has_readback:
         return "a parameter has max_slew_rate, which requires read_parameters"
-    return context.find_violation(neutral)
+    return context.configuration.owner_limits.find_violation(neutral)

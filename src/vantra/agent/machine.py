@@ -129,7 +129,6 @@ class AgentMachine:
         if marker is None:
             self.controller.needs_resume = self.context.has_controller  # A marker may have been lost (P7).
             return
-        self.context.search_ranges.initial_ranges = marker.initial_ranges
         self._configure_loop(marker.loop, marker.settings)
         relation = compare_locks(marker.lock, lock)
         if relation is LockRelation.OTHER:
@@ -273,7 +272,6 @@ class AgentMachine:
     def _configure_loop(self, loop: Loop, settings: Settings) -> None:
         context = self.context
         context.configuration = LoopConfiguration(loop, settings, context.configuration.owner_limits)
-        context.search_ranges.record_loop(loop)
         if not self.is_configured:
             self.is_configured = True
             self.tuner.start_rest(context)
@@ -584,7 +582,6 @@ class AgentMachine:
             lock=self._lock,
             has_veto=bool(self.tuner.has_veto),
             last_known_tokens=self._last_known_tokens,
-            initial_ranges=self.context.search_ranges.initial_ranges,
             foreign_lease_epoch=None if self._unprovable_at is None else self._unprovable_epoch,
         )
 

@@ -62,8 +62,6 @@ class Marker(msgspec.Struct, frozen=True):
     # For those of `incarnations` that may have held a copy of the lock: the last token that their marker had.
     last_known_tokens: dict[str, int] = msgspec.field(default_factory=dict)
     has_veto: bool = False  # As in `Availability`.
-    # As in `SearchRanges`.
-    initial_ranges: dict[str, tuple[float, float]] = msgspec.field(default_factory=dict)
     format_version: Literal[1] = 1
 
     def list_watchdog_times(self) -> list[float]:

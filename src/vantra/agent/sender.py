@@ -195,7 +195,7 @@ class Sender:
         if not targets or self._loop.parameters != context.configuration.loop.parameters:
             return VoidReason.LOCAL_LIMIT  # The service describes every push from the fleet's neutral.
         for target in targets:
-            if violation := context.find_violation(target):
+            if violation := context.configuration.owner_limits.find_violation(target):
                 context.warnings.append(f"refused experiment {experiment.id}: {violation}")
                 return VoidReason.LOCAL_LIMIT
         if self._actuator.move is None or self._actuator.move.finished_at is None:

@@ -181,8 +181,6 @@ class _Suggestion:
 
     def __call__(self, name: str, distribution: BaseDistribution) -> Any:
         agent, trial = self._agent, self._trial
-        if agent and isinstance(distribution, IntDistribution | FloatDistribution):
-            agent.async_agent.record_search_range(name, distribution.low, distribution.high)
         request = agent and _find_narrowing(agent, name, distribution)
         sampler = trial.study.sampler
         while isinstance(sampler, optuna.samplers.PartialFixedSampler):
