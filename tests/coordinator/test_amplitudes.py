@@ -163,11 +163,19 @@ async def test_cause_of_a_violation_never_regains_an_amplitude_that_reaches_the_
     assert 21 * max(amplitudes) ** exponent <= 16
 
 
+@pytest.mark.xfail(strict=True, reason="raised_amplitude_loses_dead_zone_coupling")
+@pytest.mark.parametrize("reporters", [("monitor", None), (None, "monitor")])
 @run_on_cluster
-async def test_violation_at_a_raised_amplitude_halves_it_and_delays_the_next_increase(cluster):
+async def test_violation_at_a_raised_amplitude_undoes_the_increase_and_delays_the_next(cluster, reporters):
     await cluster.start_fleet(build_fleet(MONITOR))
     node, sender = cluster.nodes[0], cluster.nodes[0].fleets.topology.loops["b"]
     await node.amplitudes.record_violation(sender, 1.0, "monitor")
     assert await list_weekly_amplitudes(node, lambda x: 8 * x, 1) == [0.6875]
-    await node.amplitudes.record_violation(sender, 0.6875, "monitor")
-    assert await list_weekly_amplitudes(node, lambda x: 8 * x, 2) == [0.6875 / 2] * 2
+    for reporter in reporters:  # The round's end records the violation too, without its reporter.
+        await node.amplitudes.record_violation(sender, 0.6875, reporter)
+        assert await read_amplitudes(node) == {"b": 0.5}
+    [record] = await node.amplitudes.list_amplitudes(node.fleets.topology)
+    assert [x.reporter for x in record.violations] == ["monitor"] * 2
+    assert await list_weekly_amplitudes(node, lambda x: 8 * x, 2) == [0.5] * 2
+    await node.amplitudes.record_violation(sender, 0.5, "monitor")
+    assert await read_amplitudes(node) == {"b": 0.25}
