@@ -7,7 +7,7 @@ distance to the limit lifted it.
 
 **Fix.** If the effect, scaled linearly to the violation's amplitude, uses at most half of that distance, each full sweep raises the amplitude as far as the
 old rule's assumption allows: growth with the fourth power stays within 80% of the distance. The next sweep measures there. An effect of 40% goes from 0.5 through
-0.69 and 0.88 to 1. A cause that grows with up to the fourth power never gets past 80%. A new violation cancels the increases, and starts the backoff.
+0.69 and 0.88 to 1. A cause that grows with up to the fourth power never gets past 80%. A new violation [cancels the increases](bug-raised_amplitude_loses_dead_zone_coupling.md), and starts the backoff.
 
 **Rejected.** Clearing an effect that points away from the limit: a controller that rejects a push overshoots the other way at its end.
 

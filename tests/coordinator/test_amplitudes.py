@@ -163,7 +163,6 @@ async def test_cause_of_a_violation_never_regains_an_amplitude_that_reaches_the_
     assert 21 * max(amplitudes) ** exponent <= 16
 
 
-@pytest.mark.xfail(strict=True, reason="raised_amplitude_loses_dead_zone_coupling")
 @pytest.mark.parametrize("reporters", [("monitor", None), (None, "monitor")])
 @run_on_cluster
 async def test_violation_at_a_raised_amplitude_undoes_the_increase_and_delays_the_next(cluster, reporters):

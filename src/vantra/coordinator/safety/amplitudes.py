@@ -4,7 +4,7 @@ Each violation halves its sender's amplitude for the rest of the sweep. It also 
 sender's push values change or an operator resets it, unless the evidence says that the push did not cause it:
 the limit was also violated without a push, or the sender turned out to affect the reporting loop's
 guardrails too little or not at all. A stronger coupling that stays well within the limits regains its
-amplitude in steps, each of which a sweep measures before the next.
+amplitude in steps, each of which a sweep measures before the next. A violation undoes those steps.
 A violation with several suspects halves each, until another of them explains it.
 """
 
@@ -44,9 +44,13 @@ class Violation(msgspec.Struct, frozen=True):
     has_outside_cause: bool = False  # Its limit was also violated when no push could act on it.
     other_suspects: tuple[str, ...] = ()  # The senders whose pushes could also act on it then.
     raised_amplitude: float = 0.0  # If set, later verdicts have shown that this one keeps the limit.
+    base_amplitude: float = 0.0  # If set, `amplitude` was raised from this one, which a sweep had measured.
+
+    def compute_reduced_amplitude(self) -> float:
+        return max(REDUCTION_FACTOR * self.amplitude, self.base_amplitude)
 
     def compute_max_amplitude(self) -> float:
-        return max(REDUCTION_FACTOR * self.amplitude, self.raised_amplitude)
+        return max(self.compute_reduced_amplitude(), self.raised_amplitude)
 
 
 class ViolationOnset(msgspec.Struct, frozen=True):
@@ -195,14 +199,15 @@ class Amplitudes(Observable[[str]]):
             repeated = [x for x in violations if x.amplitude == amplitude and reporter in (None, x.reporter)]
             if repeated and not any(x.raised_amplitude for x in repeated):
                 return record
-            others = [
-                replace(x, raised_amplitude=0.0)
-                for x in violations
-                if x not in (Violation(amplitude), *repeated)
-            ]
+            base = min((x.compute_reduced_amplitude() for x in violations), default=0.0)
+            base = base if REDUCTION_FACTOR * amplitude < base < amplitude else 0.0
+            violation = Violation(amplitude, base_amplitude=base)
+            others = [replace(x, raised_amplitude=0.0) for x in violations if x not in (violation, *repeated)]
             record = replace(record, reduced_at=self._clock.get_time())
             return _replace_violations(
-                record, sender, [*others, Violation(amplitude, reporter, other_suspects=other_suspects)]
+                record,
+                sender,
+                [*others, replace(violation, reporter=reporter, other_suspects=other_suspects)],
             )
 
         return await self._update_record(sender.id, add_violation, onset, fence)
