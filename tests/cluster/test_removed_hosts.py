@@ -4,6 +4,7 @@ import asyncio
 import json
 import shutil
 import ssl
+from contextlib import asynccontextmanager
 from unittest.mock import AsyncMock, Mock
 
 import aiohttp
@@ -121,32 +122,88 @@ async def test_removed_host_without_its_own_check_is_told_to_wait(
     assert state is expected
 
 
+OWN_URLS, OTHER_URLS = ("kept", "local"), ("kept", "other")
+
+
+def create_report(epoch_id=0, peer_urls=OTHER_URLS, **fields):
+    return NodeReport(peer_urls=peer_urls, history=History(epoch_id=epoch_id), **fields)
+
+
+@asynccontextmanager
+async def start_host_monitor(local_epoch_id=5):
+    """Yield a function that sets the peers' reports and the quorum, and returns the local report."""
+    nodes = [Mock(etcd_peer_url=url) for url in ("local", "kept")]
+    config, client = Mock(address=nodes[0], cluster=Mock(nodes=nodes)), AsyncMock()
+    exchange = AsyncMock(local=create_report(local_epoch_id, OWN_URLS))
+
+    async def apply_reports(*reports, has_quorum=False):
+        exchange.collect_reports.return_value = {"local": exchange.local} | dict(enumerate(reports))
+        client.has_quorum.return_value = has_quorum
+        await asyncio.sleep(10)
+        return exchange.local
+
+    task = asyncio.create_task(host_list.monitor_host_lists(config, client, exchange))
+    yield apply_reports
+    assert not task.done()
+    task.cancel()
+
+
 @pytest.mark.parametrize(
-    ("peer_urls", "peer_epoch_id", "has_quorum", "expected"),
+    ("report", "has_quorum", "expected"),
     [
-        (("kept", "new"), 6, True, True),  # A removed majority.
-        (("kept", "new"), 0, False, True),  # The restore is pending.
-        (("kept", "old"), 4, False, False),  # The peer has started with its outdated directory.
-        (("kept", "old"), 0, True, False),
-        (("kept", "local", "new"), 6, False, False),
-        ((), 6, False, False),
+        (create_report(6), True, True),  # A removed majority.
+        (create_report(has_pending_restore=True), False, True),
+        (create_report(4), False, False),  # The peer has started with its outdated directory.
+        (create_report(), True, False),
+        (create_report(6, ("kept", "local", "new")), False, False),
+        (create_report(6, ()), False, False),
     ],
 )
 @use_virtual_time
-async def test_host_that_a_later_list_lacks_stays_outdated(peer_urls, peer_epoch_id, has_quorum, expected):
-    nodes = [Mock(etcd_peer_url=url) for url in ("local", "kept")]
-    config = Mock(address=nodes[0], cluster=Mock(nodes=nodes))
-    reports = {"kept": NodeReport(peer_urls=peer_urls, history=History(epoch_id=peer_epoch_id))}
-    exchange = Mock(
-        local=NodeReport(history=History(epoch_id=5)), collect_reports=AsyncMock(return_value=reports)
-    )
-    client = Mock(has_quorum=AsyncMock(return_value=has_quorum))
-    task = asyncio.create_task(host_list.monitor_host_lists(config, client, exchange))
-    await asyncio.sleep(1)
-    reports["kept"] = None
-    await asyncio.sleep(10)
-    assert exchange.local.is_outdated is expected
-    task.cancel()
+async def test_host_that_a_later_list_lacks_stays_outdated(report, has_quorum, expected):
+    async with start_host_monitor() as apply_reports:
+        await apply_reports(report, has_quorum=has_quorum)
+        assert (await apply_reports(None, has_quorum=has_quorum)).is_outdated is expected
+
+
+@pytest.mark.xfail(strict=True, reason="outdated_directory_ends_workers")
+@pytest.mark.parametrize(("local_epoch_id", "peer_epoch_id"), [(5, 0), (0, 0), (0, 4)])
+@use_virtual_time
+async def test_outdated_directory_of_a_peer_ends_no_worker(local_epoch_id, peer_epoch_id):
+    async with start_host_monitor(local_epoch_id) as apply_reports:
+        assert not (await apply_reports(create_report(peer_epoch_id), None)).is_outdated
+
+
+@pytest.mark.xfail(strict=True, reason="outdated_directory_ends_workers")
+@use_virtual_time
+async def test_last_report_of_an_unreachable_peer_is_evaluated_again():
+    async with start_host_monitor() as apply_reports:
+        assert (await apply_reports(create_report(has_pending_restore=True))).is_outdated
+        local = await apply_reports(None, has_quorum=True)
+        assert not local.is_outdated
+        assert (await apply_reports(create_report(6))).is_outdated
+        local.history = History(epoch_id=7)
+        assert not (await apply_reports(None)).is_outdated
+
+
+@pytest.mark.xfail(strict=True, reason="removed_majority_resumes_serving")
+@use_virtual_time
+async def test_report_without_an_epoch_keeps_a_removed_host_outdated():
+    async with start_host_monitor() as apply_reports:
+        await apply_reports(create_report(6), has_quorum=True)
+        assert (await apply_reports(create_report(), has_quorum=True)).is_outdated
+        assert not (await apply_reports(create_report(0, OWN_URLS), has_quorum=True)).is_outdated
+
+
+@pytest.mark.xfail(strict=True, reason="removed_majority_resumes_serving")
+@pytest.mark.parametrize("fields", [{"epoch_id": 6}, {"has_pending_restore": True}])
+@use_virtual_time
+async def test_node_without_an_epoch_relays_the_state_of_its_own_cluster(fields):
+    async with start_host_monitor(0) as apply_reports:
+        remaining = await apply_reports(create_report(peer_urls=OWN_URLS, **fields), create_report(4))
+    assert not remaining.is_outdated
+    async with start_host_monitor() as apply_reports:
+        assert (await apply_reports(replace(remaining, peer_urls=OTHER_URLS))).is_outdated
 
 
 async def test_replaced_host_does_not_initialize_the_store_before_its_restore(tmp_path):
