@@ -4,8 +4,8 @@
 
 **Cause.** The lists of hosts were compared only before a rejoin.
 
-**Fix.** A supervisor compares them twice a second. It runs no worker while a peer's list lacks it and that peer has a later epoch, or has none while the local member lacks a quorum.
-The epoch keeps one node with an outdated directory from ending the workers of the current cluster.
+**Fix.** A supervisor compares them twice a second. It runs no worker while a peer's list lacks it and that peer's cluster has a later epoch, or a pending restore while the local member lacks a quorum.
+The first version of this rule [ended the workers of a current node](bug-outdated_directory_ends_workers.md), and [forgot a later epoch](bug-removed_majority_resumes_serving.md).
 
 **Cost.** Two requests a second to each peer.
 

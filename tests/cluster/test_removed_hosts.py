@@ -166,7 +166,6 @@ async def test_host_that_a_later_list_lacks_stays_outdated(report, has_quorum, e
         assert (await apply_reports(None, has_quorum=has_quorum)).is_outdated is expected
 
 
-@pytest.mark.xfail(strict=True, reason="outdated_directory_ends_workers")
 @pytest.mark.parametrize(("local_epoch_id", "peer_epoch_id"), [(5, 0), (0, 0), (0, 4)])
 @use_virtual_time
 async def test_outdated_directory_of_a_peer_ends_no_worker(local_epoch_id, peer_epoch_id):
@@ -174,7 +173,6 @@ async def test_outdated_directory_of_a_peer_ends_no_worker(local_epoch_id, peer_
         assert not (await apply_reports(create_report(peer_epoch_id), None)).is_outdated
 
 
-@pytest.mark.xfail(strict=True, reason="outdated_directory_ends_workers")
 @use_virtual_time
 async def test_last_report_of_an_unreachable_peer_is_evaluated_again():
     async with start_host_monitor() as apply_reports:
@@ -186,7 +184,6 @@ async def test_last_report_of_an_unreachable_peer_is_evaluated_again():
         assert not (await apply_reports(None)).is_outdated
 
 
-@pytest.mark.xfail(strict=True, reason="removed_majority_resumes_serving")
 @use_virtual_time
 async def test_report_without_an_epoch_keeps_a_removed_host_outdated():
     async with start_host_monitor() as apply_reports:
@@ -195,7 +192,6 @@ async def test_report_without_an_epoch_keeps_a_removed_host_outdated():
         assert not (await apply_reports(create_report(0, OWN_URLS), has_quorum=True)).is_outdated
 
 
-@pytest.mark.xfail(strict=True, reason="removed_majority_resumes_serving")
 @pytest.mark.parametrize("fields", [{"epoch_id": 6}, {"has_pending_restore": True}])
 @use_virtual_time
 async def test_node_without_an_epoch_relays_the_state_of_its_own_cluster(fields):

@@ -4,6 +4,7 @@ import asyncio
 import logging
 from collections.abc import Mapping
 from contextlib import suppress
+from dataclasses import dataclass
 
 from vantra.cluster.config import NodeConfig
 from vantra.cluster.etcd.admin import MemberClient
@@ -12,7 +13,7 @@ from vantra.cluster.etcd.reports import ReportExchange
 from vantra.store.interface import StoreError
 
 CHECK_INTERVAL_SECONDS = 10.0
-# Shorter than the start of a restored cluster's etcd, so that a removed host's workers have ended by then.
+# A removed host learns of a pending restore within two intervals, about the time that etcd needs to start.
 REPORT_INTERVAL_SECONDS = 0.5
 
 logger = logging.getLogger(__name__)
@@ -34,26 +35,46 @@ def has_other_hosts(config: NodeConfig, reports: Mapping[str, NodeReport | None]
     return any(peer_urls != list_peer_urls(config) for peer_urls in lists)
 
 
-def is_superseded(config: NodeConfig, local: NodeReport, peer: NodeReport, has_quorum: bool) -> bool:
-    """Return whether the hosts of `peer` lack this node, and may be the later ones.
+@dataclass
+class _HostListEvidence:
+    """What a peer has reported with one list of hosts. A restarted peer reports less, so it accumulates."""
 
-    A change of hosts is a restore, so the later epoch decides. A peer has none before it has loaded a backup.
+    peer_urls: tuple[str, ...]
+    epoch_id: int = 0
+    had_pending_restore: bool = False
+
+    def add_report(self, report: NodeReport) -> None:
+        self.epoch_id = max(self.epoch_id, report.history.epoch_id, report.cluster_epoch_id)
+        self.had_pending_restore |= report.has_pending_restore or report.cluster_has_pending_restore
+
+
+async def _is_superseded(local: NodeReport, peer: _HostListEvidence, client: MemberClient) -> bool:
+    """Return whether the hosts of `peer` are later than the local ones.
+
+    A change of hosts is a restore, so the later epoch decides, and before that the pending restore. A missing
+    epoch proves nothing: a node with an outdated directory and an empty disk has none either.
     """
-    if not peer.peer_urls or config.address.etcd_peer_url in peer.peer_urls:
-        return False
-    return peer.history.epoch_id > local.history.epoch_id if peer.history.epoch_id else not has_quorum
+    if peer.epoch_id:
+        return 0 < local.cluster_epoch_id < peer.epoch_id
+    return peer.had_pending_restore and not await client.has_quorum()
 
 
 async def monitor_host_lists(config: NodeConfig, client: MemberClient, exchange: ReportExchange) -> None:
-    """Maintain `is_outdated` of the local report. An unreachable peer's last answer counts."""
-    results, own_urls = dict[str, bool](), list_peer_urls(config)
+    """Maintain `is_outdated` and the `cluster_` fields of the local report. Unreachable peers still count."""
+    local, own_urls, evidence = exchange.local, list_peer_urls(config), dict[str, _HostListEvidence]()
     while True:
-        for name, report in (await exchange.collect_reports()).items():
-            if report:
-                results[name] = report.peer_urls not in ((), own_urls) and is_superseded(
-                    config, exchange.local, report, await client.has_quorum()
-                )
-        exchange.local.is_outdated = any(results.values())
+        reports = {name: x for name, x in (await exchange.collect_reports()).items() if x and x.peer_urls}
+        own_reports = [x for x in reports.values() if x.peer_urls == own_urls]
+        local.cluster_has_pending_restore = any(x.has_pending_restore for x in own_reports)
+        local.cluster_epoch_id = local.history.epoch_id or max(
+            [local.cluster_epoch_id, *(x.history.epoch_id for x in own_reports)]
+        )
+        for name, report in reports.items():
+            if name not in evidence or evidence[name].peer_urls != report.peer_urls:
+                evidence[name] = _HostListEvidence(report.peer_urls)
+            evidence[name].add_report(report)
+        excluding_peers = (x for x in evidence.values() if config.address.etcd_peer_url not in x.peer_urls)
+        local.is_outdated = any([await _is_superseded(local, x, client) for x in excluding_peers])
         await asyncio.sleep(REPORT_INTERVAL_SECONDS)
 
 

@@ -59,6 +59,8 @@ class NodeReport(msgspec.Struct, omit_defaults=True):
     supervisor_id: str = ""  # Random. Empty from 0.3.0.
     is_excluded: bool = False  # The running cluster lacks this machine, so it runs no worker.
     is_outdated: bool = False  # A later configuration of a peer lacks this machine, so it runs no worker.
+    cluster_epoch_id: int = 0  # Of `history`, or else the highest seen on a node with the same `peer_urls`.
+    cluster_has_pending_restore: bool = False  # On a reachable node with the same `peer_urls`.
     database_bytes: int = 0
     needs_defragmentation: bool = False
 
