@@ -1,12 +1,14 @@
-"""A node rejoins only while its disk can hold the copy, because other nodes wait for a rejoin."""
+"""A node rejoins only while its copy fits and makes progress, because other nodes wait for a rejoin."""
 
 import asyncio
 from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from tests.agent.harness import use_virtual_time
 from tests.cluster.harness import create_node_cluster
-from vantra.cluster.etcd import member, member_disk
+from vantra.cluster import node
+from vantra.cluster.etcd import member, member_disk, membership
 from vantra.cluster.etcd.recovery_rules import MemberState, NodeReport
 
 MIB = 1024**2
@@ -43,3 +45,45 @@ async def test_copy_ends_once_it_does_not_fit(supervisor, tmp_path):
     await supervisor._abort_copy_without_space(process, peer, tmp_path / "copy")
     assert peer.get_status.await_count == 2
     process.kill.assert_called_once()
+
+
+@pytest.mark.xfail(strict=True, reason="restart_reserve_aborts_copy")
+@pytest.mark.parametrize("state", MemberState)
+async def test_only_a_voter_allocates_the_restart_reserve(tmp_path, monkeypatch, state):
+    monkeypatch.setattr(member_disk.shutil, "disk_usage", lambda _: Mock(free=1024 * MIB))
+    monkeypatch.setattr(member_disk.os, "posix_fallocate", Mock())
+    monkeypatch.setattr(node, "asyncio", Mock(wraps=asyncio, sleep=AsyncMock(side_effect=[None, EOFError])))
+    config = Mock(data_directory=tmp_path, settings=Mock(min_free_bytes=MIB))
+    with pytest.raises(EOFError):  # After one iteration.
+        await node._keep_reserve(config, NodeReport(state))
+    assert (tmp_path / "reserve").exists()
+    assert (tmp_path / "restart-reserve").exists() is (state is MemberState.VOTING)
+
+
+@pytest.mark.xfail(strict=True, reason="unreachable_learner_blocks_rejoins")
+@pytest.mark.parametrize(
+    ("other_report", "write_interval_seconds", "database_bytes", "should_abort"),
+    [
+        (NodeReport(MemberState.STOPPED), 1000, 0, True),
+        (NodeReport(MemberState.WAITING), 1000, 0, True),
+        (NodeReport(MemberState.STOPPED), 15, 0, False),  # A slow link.
+        (NodeReport(MemberState.STOPPED), 100, 2048 * MIB, False),  # etcd loads a large snapshot.
+        (NodeReport(MemberState.VOTING), 1000, 0, False),
+        (None, 1000, 0, False),
+    ],
+)
+@use_virtual_time
+async def test_stalled_copy_ends_if_another_node_waits(
+    tmp_path, caplog, other_report, write_interval_seconds, database_bytes, should_abort
+):
+    peer, exchange = AsyncMock(), AsyncMock(local=NodeReport(MemberState.REJOINING))
+    peer.get_status.return_value = Mock(db_size=database_bytes)
+    exchange.collect_reports.return_value = {"local": exchange.local, "other": other_report}
+    process = Mock()
+    task = asyncio.create_task(membership.abort_stalled_copy(process, peer, exchange, tmp_path))
+    for index in range(5):
+        (tmp_path / "snapshot").write_bytes(bytes(index))
+        await asyncio.sleep(write_interval_seconds)
+    assert task.done() is process.kill.called is should_abort
+    assert ("etcd_peer_port" in caplog.text) is (write_interval_seconds == 1000)
+    task.cancel()
