@@ -47,7 +47,6 @@ async def test_copy_ends_once_it_does_not_fit(supervisor, tmp_path):
     process.kill.assert_called_once()
 
 
-@pytest.mark.xfail(strict=True, reason="restart_reserve_aborts_copy")
 @pytest.mark.parametrize("state", MemberState)
 async def test_only_a_voter_allocates_the_restart_reserve(tmp_path, monkeypatch, state):
     monkeypatch.setattr(member_disk.shutil, "disk_usage", lambda _: Mock(free=1024 * MIB))
@@ -60,16 +59,15 @@ async def test_only_a_voter_allocates_the_restart_reserve(tmp_path, monkeypatch,
     assert (tmp_path / "restart-reserve").exists() is (state is MemberState.VOTING)
 
 
-@pytest.mark.xfail(strict=True, reason="unreachable_learner_blocks_rejoins")
 @pytest.mark.parametrize(
     ("other_report", "write_interval_seconds", "database_bytes", "should_abort"),
     [
-        (NodeReport(MemberState.STOPPED), 1000, 0, True),
-        (NodeReport(MemberState.WAITING), 1000, 0, True),
+        (NodeReport(MemberState.STOPPED), 30, 0, True),
+        (NodeReport(MemberState.WAITING), 30, 0, True),
         (NodeReport(MemberState.STOPPED), 15, 0, False),  # A slow link.
-        (NodeReport(MemberState.STOPPED), 100, 2048 * MIB, False),  # etcd loads a large snapshot.
-        (NodeReport(MemberState.VOTING), 1000, 0, False),
-        (None, 1000, 0, False),
+        (NodeReport(MemberState.STOPPED), 40, 2048 * MIB, False),  # etcd loads a large snapshot.
+        (NodeReport(MemberState.VOTING), 30, 0, False),
+        (None, 30, 0, False),
     ],
 )
 @use_virtual_time
@@ -85,5 +83,5 @@ async def test_stalled_copy_ends_if_another_node_waits(
         (tmp_path / "snapshot").write_bytes(bytes(index))
         await asyncio.sleep(write_interval_seconds)
     assert task.done() is process.kill.called is should_abort
-    assert ("etcd_peer_port" in caplog.text) is (write_interval_seconds == 1000)
+    assert ("etcd_peer_port" in caplog.text) is (write_interval_seconds == 30)
     task.cancel()

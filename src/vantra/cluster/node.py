@@ -73,10 +73,7 @@ async def run_node(
             await _check_ports(config, worker_count)
             executable = None if config.cluster.external_etcd else locate_etcd(config.data_directory)
             configure_cache_directory(config.data_directory)
-            tasks = [
-                group.create_task(compact_periodically(config)),
-                group.create_task(_keep_reserve(config)),
-            ]
+            tasks = [group.create_task(compact_periodically(config))]
             exchange = None
             if executable:
                 report = NodeReport(has_pending_restore=get_staged_backup_path(config).exists())
@@ -85,6 +82,7 @@ async def run_node(
                 tasks += map(group.create_task, (supervisor.run(), supervisor.monitor_host_lists()))
             else:
                 tasks.append(group.create_task(check_member_versions(config)))
+            tasks.append(group.create_task(_keep_reserve(config, exchange.local if exchange else None)))
             is_initialized, key = asyncio.Event(), NodeKey(config, is_new_key)
             had_first_format = asyncio.Event()
             tasks.append(
@@ -200,11 +198,13 @@ async def _load_staged_backup(config: NodeConfig, store: Store) -> None:
     path.unlink()
 
 
-async def _keep_reserve(config: NodeConfig) -> None:
+async def _keep_reserve(config: NodeConfig, report: NodeReport | None) -> None:
     disk = MemberDisk(config)
     while True:
         await asyncio.sleep(CHECK_INTERVAL_SECONDS)
         await asyncio.to_thread(disk.update_reserve)
+        if report is None or report.state is MemberState.VOTING:  # A rejoin may need that space for its copy.
+            await asyncio.to_thread(disk.allocate_restart_reserve)
 
 
 async def _run_unless_excluded(

@@ -30,7 +30,12 @@ from vantra.cluster.etcd.host_list import (
 from vantra.cluster.etcd.log_repair import repair_log
 from vantra.cluster.etcd.maintenance import SpaceMaintainer
 from vantra.cluster.etcd.member_disk import MemberDisk
-from vantra.cluster.etcd.membership import promote_learner, register_learner, restart_stalled_learner
+from vantra.cluster.etcd.membership import (
+    abort_stalled_copy,
+    promote_learner,
+    register_learner,
+    restart_stalled_learner,
+)
 from vantra.cluster.etcd.peer_proxy import get_proxy_environment
 from vantra.cluster.etcd.peer_timeouts import maintain_peer_timeouts, reset_peer_streams, start_timeout_proxy
 from vantra.cluster.etcd.raft_log import LogState, read_log_state
@@ -60,6 +65,8 @@ ELECTION_TIMEOUT_SECONDS = 5.0
 MAX_FAILURE_COUNT = 3
 STABLE_UPTIME_SECONDS = 60.0
 DAMAGED_RETRY_SECONDS = 10.0
+# Longer than one attempt of a waiting node to announce its rejoin, even if its requests to a peer time out.
+STALLED_COPY_RETRY_SECONDS = 10.0
 # These errors of a read concern the file, and not the process, so the disk counts as damaged at once.
 _DAMAGE_ERRNOS = DAMAGE_ERRNOS | {errno.EACCES}
 
@@ -263,13 +270,19 @@ class MemberSupervisor:
         process = self._start_process(copy, [node.name for node in self._config.cluster.nodes])
         restart = asyncio.create_task(restart_stalled_learner(process, self._client, copy))
         space_check = asyncio.create_task(self._abort_copy_without_space(process, peer, copy))
+        progress_check = asyncio.create_task(abort_stalled_copy(process, peer, self._exchange, copy))
         try:  # The copy becomes current before the promotion, after which it acknowledges writes.
             await promote_learner(
                 learner_id, process, self._client, peer, lambda: self._set_current_copy(copy)
             )
+        except ClusterError:
+            if progress_check.done():
+                self._report.state = MemberState.STOPPED
+                await asyncio.sleep(STALLED_COPY_RETRY_SECONDS)
+            raise
         finally:
-            restart.cancel()
-            space_check.cancel()
+            for task in (restart, space_check, progress_check):
+                task.cancel()
         await self._read_log_state()
         self._report.state, self._report.history = MemberState.VOTING, history
         return process

@@ -81,14 +81,13 @@ class MemberDisk:
                 path.unlink(missing_ok=True)
             elif not path.exists() and self.has_free_space(2 * _RESERVE_BYTES):
                 write_atomically(path, os.urandom(_RESERVE_BYTES))  # Incompressible.
-        self._allocate_restart_reserve()
 
     def release_restart_reserve(self) -> bool:
         """Return whether etcd then has the space to serve reads."""
         self._restart_reserve_path.unlink(missing_ok=True)
         return shutil.disk_usage(self._directory).free >= self._restart_bytes
 
-    def _allocate_restart_reserve(self) -> None:
+    def allocate_restart_reserve(self) -> None:
         path, byte_count = self._restart_reserve_path, int(_RESTART_RESERVE_FACTOR * self._restart_bytes)
         with suppress(OSError):
             if sys.platform == "linux" and not path.exists() and self.has_free_space(2 * byte_count):

@@ -5,6 +5,7 @@ never changes, which `recovery_rules` relies on.
 """
 
 import asyncio
+import logging
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
@@ -12,6 +13,8 @@ from pathlib import Path
 from vantra.cluster.config import NodeConfig
 from vantra.cluster.errors import ClusterError
 from vantra.cluster.etcd.admin import MemberClient
+from vantra.cluster.etcd.recovery_rules import MemberState
+from vantra.cluster.etcd.reports import ReportExchange
 from vantra.cluster.process import ManagedProcess
 from vantra.store.interface import StoreError
 
@@ -20,6 +23,13 @@ QUORUM_TIMEOUT_SECONDS = 10.0
 # etcd repeats its first proposal after 6.4 s, so a later restart gains nothing.
 RESTART_DEADLINE_SECONDS = 5.0
 STALL_SECONDS = 0.5
+PROGRESS_CHECK_SECONDS = 1.0
+# Longer than an election and etcd's retries of a first proposal or a snapshot.
+COPY_PROGRESS_TIMEOUT_SECONDS = 20.0
+# etcd writes nothing while it synchronizes and indexes a snapshot. This is the rate of a slow disk.
+MIN_LOAD_BYTES_PER_SECOND = 10 * 1024**2
+
+logger = logging.getLogger(__name__)
 
 
 async def register_learner(config: NodeConfig, peer: MemberClient) -> int:
@@ -54,6 +64,34 @@ async def restart_stalled_learner(process: ManagedProcess, learner: MemberClient
                 if process.is_running:
                     process.kill()
                     process.start()
+
+
+async def abort_stalled_copy(
+    process: ManagedProcess, peer: MemberClient, exchange: ReportExchange, copy: Path
+) -> None:
+    """Kill the learner and return once no file of `copy` changes although another node waits to rejoin."""
+    loop = asyncio.get_running_loop()
+    last_versions, progress_time, is_logged = dict[Path, tuple[int, int]](), loop.time(), False
+    while True:
+        await asyncio.sleep(PROGRESS_CHECK_SECONDS)
+        with suppress(StoreError, OSError):
+            versions = {path: ((x := path.stat()).st_size, x.st_mtime_ns) for path in copy.rglob("*")}
+            if versions != last_versions:
+                last_versions, progress_time, is_logged = versions, loop.time(), False
+            load_seconds = (await peer.get_status()).db_size / MIN_LOAD_BYTES_PER_SECOND
+            if (idle_seconds := loop.time() - progress_time) < COPY_PROGRESS_TIMEOUT_SECONDS + load_seconds:
+                continue
+            if not is_logged:
+                logger.error(
+                    "the copy has made no progress for %d s; can the other nodes connect to etcd_peer_port?",
+                    idle_seconds,
+                )
+                is_logged = True
+            reports = (await exchange.collect_reports()).values()
+            if any(x and x is not exchange.local and x.state is not MemberState.VOTING for x in reports):
+                logger.warning("ending the stalled copy, so that another node can rejoin")
+                process.kill()
+                return
 
 
 async def promote_learner(
