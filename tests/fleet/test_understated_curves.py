@@ -169,7 +169,6 @@ def test_summary_without_curves_gets_them_after_the_next_sweep(plant, monkeypatc
         assert [len(x.channels) async for x in repository.iterate_summaries()] == [1]
 
 
-@pytest.mark.xfail(strict=True, reason="noisy_pulse_collapses_irregular_limit")
 def test_one_noisy_pulse_does_not_end_the_range_long_before_a_harmful_band(plant):
     plant.effects["first"] = lambda load: np.interp(load, [0.25, 0.5, 0.75, 1], [0, 30, 0, -20])
 

@@ -1,5 +1,6 @@
 """The limit along one direction, and the levels whose measurement would improve it most."""
 
+import math
 from collections.abc import Collection, Mapping
 
 import numpy as np
@@ -60,6 +61,18 @@ class Limit:
             ]
         elif self.cause and np.median(self._harms[self.cause].max(axis=1)) < HARMLESS_FRACTION / 2:
             self.uncertain_targets = [self.cause]  # Most probably an outlier, and no limit is needed.
+        elif self.cause and self._is_harmless_beyond(
+            self._harms[self.cause], self.level + math.ceil(max_loss)
+        ):
+            self.uncertain_targets = [self.cause]  # An irregular curve follows a single noisy pulse.
+
+    @staticmethod
+    def _is_harmless_beyond(harms: FloatArray, level: int) -> bool:
+        """Return whether `harms` are probably small again after `level`, before any is certain."""
+        lowest, medians = np.quantile(harms, [min(EXCEEDANCE_PROBABILITIES.values()), 0.5], axis=0)
+        is_unconfirmed = np.maximum.accumulate(lowest) < 1
+        has_peaked = np.maximum.accumulate(medians) > HARMLESS_FRACTION
+        return bool((is_unconfirmed & has_peaked & (medians < HARMLESS_FRACTION / 2))[level + 1 :].any())
 
     def is_safe_level_below(self, level: int) -> bool:
         return bool(np.quantile(self._safe_levels, 1 - EXCEEDANCE_PROBABILITIES[1.0]) <= level)
