@@ -46,6 +46,10 @@ class Target(NamedTuple):
         """Return the verdict's largest effect in tolerances, but at least 1."""
         return max([1.0, *(abs(effect.effect) / self.tolerance for effect in self.effects)])
 
+    def is_declared_lag_covered(self, lag: Lag) -> bool:
+        """Return whether pulses for `lag` are long enough for every response that the owner allows for."""
+        return self.channel.max_lag_seconds is not None and self.channel.max_lag_seconds <= lag.total_seconds
+
     def list_harmful_probes(self) -> list[int]:
         return [x.probe_index for x in self.effects if compute_harm(self.goal, np.array(x.effect)) > 0]
 

@@ -229,9 +229,8 @@ class SustainedTest:
         """
         if self._target.moment == "variance":  # Its estimates have no slow part.
             return []
-        max_lag_seconds = self._target.channel.max_lag_seconds
-        if not is_slow and max_lag_seconds is not None and max_lag_seconds <= self._lag.total_seconds:
-            return []  # The short pulses were long enough for every response that the owner allows for.
+        if not is_slow and self._target.is_declared_lag_covered(self._lag):
+            return []
         helpful_sides = find_masking_sides({self._target: self._short_curves}, self._short_levels)
         sides = [
             side

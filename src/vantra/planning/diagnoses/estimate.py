@@ -54,6 +54,7 @@ def _list_expected_requests(case: Case, scan: list[Direction]) -> list[PushReque
         *(
             PushRequest(scan[:1], lags, is_sustained=True)
             for lags in harmed_targets.values()
+            if not all(target.is_declared_lag_covered(lag) for target, lag in lags.items())
             for _ in range(EXPECTED_WEAK_HOLD_COUNT * min(len(case.sender.parameters), 2))
         ),
         *(PushRequest(scan + checks, lags) for lags in groups),
