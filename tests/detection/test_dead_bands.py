@@ -7,8 +7,10 @@ import pytest
 
 from tests.detection.response_plant import Response, ResponseSweep
 from vantra.detection.evidence import decode_evidence
+from vantra.fleet.model import Channel
 from vantra.protocol.verdicts import UndecidedReason
 
+CHANNELS = (Channel("load", min_effect_absolute=2.0, max_lag_seconds=30.0),)
 BUCKET_BOUNDS = (-500, 0, 10, 25, 50, 90, 150, 250, 500)
 
 
@@ -48,3 +50,20 @@ def test_coupling_that_crosses_a_bucket_bound_is_confirmed():
     sweep = ResponseSweep("ab", [Response("ab", -15)], 0)
     sweep.plant.convert_reading = lambda _, x: float(BUCKET_BOUNDS[bisect.bisect(BUCKET_BOUNDS, x) - 1])
     assert {pair: x.coupled for pair, x in sweep.run_to_deadline().items()} == {"ab": True}
+
+
+@pytest.mark.xfail(strict=True, reason="frozen_sensor_clears_coupling")
+@pytest.mark.parametrize("seed", range(2))
+def test_sensor_that_froze_in_an_earlier_sweep_clears_no_pair(seed):
+    sweep, readings = ResponseSweep("ab", [Response("ab", 50)], seed, channels=CHANNELS), []
+
+    def freeze_readings(loop_id, value):
+        if loop_id == "b" and len(readings) < 14:
+            readings.append(value)
+        return readings[-1] if loop_id == "b" else value
+
+    sweep.plant.convert_reading = freeze_readings
+    for _ in range(2):
+        assert "ab" not in sweep.run_to_deadline()
+        assert sweep.states["b"].undecided == {"a": UndecidedReason.STUCK_SENSOR}
+        sweep.start_sweep()
