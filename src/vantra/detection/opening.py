@@ -65,7 +65,10 @@ def _start_sweep(model: ChannelModel) -> ChannelModel:
             model.noise, difference_count=0, fitted_count=0, is_unexplained=False, scale=0.0, calm_scale=0.0
         ),
         own_lag=own_lag,
-        sensor=Sensor(
+        # The quantum of a dead band is assumed, and the sensor may have been stuck instead.
+        sensor=Sensor()
+        if model.sensor.has_dead_band
+        else Sensor(
             model.sensor.quantum, dither=model.sensor.dither, period_seconds=model.sensor.period_seconds
         ),
         gains=model.gains * own_lag.is_verified,
