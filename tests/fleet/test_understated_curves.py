@@ -177,3 +177,16 @@ def test_one_noisy_pulse_does_not_end_the_range_long_before_a_harmful_band(plant
         await plant.run_sweep()
         await plant.run_diagnosis(senders=("sender",))
         assert 0.15 < (await plant.get_limit()).high < 0.28
+
+
+@pytest.mark.xfail(strict=True, reason="slightly_weaker_harm_gives_complete_limit")
+def test_harm_that_is_a_fifth_weaker_during_the_diagnosis_gives_no_unsafe_complete_limit(plant):
+    plant.effects["first"] = lambda load: 60 * max(load, 0)
+
+    @plant.run_script
+    async def run_test():
+        await plant.run_sweep()
+        plant.effects["first"] = lambda load: 60 * max(load - 0.2, 0)
+        await plant.run_diagnosis()
+        limit = await plant.get_limit()
+        assert limit.high < 0.1 or not limit.is_complete
