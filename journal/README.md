@@ -26,17 +26,18 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 
 | name | bug |
 | --- | --- |
+| [codes_on_coarse_sensor](bug-codes_on_coarse_sensor.md) | Frequent error codes on a coarse sensor raise its noise unit |
+| [confirmed_probe_hides_late_release](bug-confirmed_probe_hides_late_release.md) | An immediate effect of one probe hides a late-released harm of the other |
 | [costly_carried_pairs_finish_last](bug-costly_carried_pairs_finish_last.md) | A sweep decides cheap pairs before the costly ones that it continues |
-| [garbage_readings_clear_pairs](bug-garbage_readings_clear_pairs.md) | Holds that consist of garbage values can clear a coupling |
-| [imprecise_own_shape_missizes](bug-imprecise_own_shape_missizes.md) | Effects on a channel with a rejected step can be 30% too large |
+| [delayed_first_timeouts_cleared](bug-delayed_first_timeouts_cleared.md) | Timeouts that appear long after a push are cleared on a channel that has shown none |
 | [K1](bug-K1.md) | On overloaded cores, failover, guardrails and stops exceed their time limits |
 | [K2](bug-K2.md) | Many agents on one paused node need over 5 s for new sessions |
 | [K5](bug-K5.md) | A second writer at an edge went unnoticed |
 | [K7](bug-K7.md) | Without `limits`, the agent applies whatever extremes an operator configures |
 | [K10](bug-K10.md) | A second failure while a restarted node is a learner loses the quorum |
 | [K15](bug-K15.md) | A revoked credential can make emergency stops on an isolated node that lost its disk |
-| [lasting_timeouts_misreported](bug-lasting_timeouts_misreported.md) | Timeouts that outlast their cause are sized too low |
-| [late_release_lists_false_probe](bug-late_release_lists_false_probe.md) | A response that is released late can be listed for the other probe too |
+| [lasting_timeouts_cleared_beside_usual_ones](bug-lasting_timeouts_cleared_beside_usual_ones.md) | Timeouts that outlast their cause can be cleared on a channel that has some at neutral |
+| [late_release_cleared_by_chance](bug-late_release_cleared_by_chance.md) | A step that is released 30 trials late was once cleared |
 | [N2](bug-N2.md) | No sweep of 20,000 or more loops was seen to end |
 | [N3](bug-N3.md) | Under constant faults, a pair that needs a time of day loses all of its attempts |
 | [N4](bug-N4.md) | Many cleared pairs can reopen late in a sweep |
@@ -44,14 +45,13 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 | [N6](bug-N6.md) | Pairs end as `held_fraction` or `unknown_lag` |
 | [N7](bug-N7.md) | Some kinds of sensor leave pairs without a verdict |
 | [release_beyond_washout_cleared](bug-release_beyond_washout_cleared.md) | A response that outlasts a washout, and that the sender's trials keep on, is cleared |
+| [removed_host_serves_external_etcd](bug-removed_host_serves_external_etcd.md) | With an existing etcd, a replaced host serves under its successor's name |
 | [replaced_key_is_accepted_again](bug-replaced_key_is_accepted_again.md) | A replaced signing key is accepted again on a node with current data |
 | [scraped_readback_delays_resume_after_stop](bug-scraped_readback_delays_resume_after_stop.md) | With a scraped read-back, trials resumed late after a stop |
-| [short_washout_clears_late_release](bug-short_washout_clears_late_release.md) | A late release is cleared if the loops' limits shorten its washout |
+| [slightly_weaker_harm_gives_complete_limit](bug-slightly_weaker_harm_gives_complete_limit.md) | A harm that is less than a quarter weaker during the diagnosis gives a complete limit |
+| [stale_sample_overrides_unrecorded_write](bug-stale_sample_overrides_unrecorded_write.md) | After an outage of the actuator, a ramp can move a tuner that records no parameters back toward the push |
 | [unchecked_damage_is_copied](bug-unchecked_damage_is_copied.md) | A flipped bit without a checksum can spread from etcd's leader |
 | [unconnected_duplicate_clears_coupling](bug-unconnected_duplicate_clears_coupling.md) | An unconnected duplicate process made a strong coupling uncoupled |
-| [ungranted_push_of_a_sender_is_blamed](bug-ungranted_push_of_a_sender_is_blamed.md) | A late report can blame a push without a lease, if its sender had another in that round |
-| [vetoed_washout_blocks_clearance](bug-vetoed_washout_blocks_clearance.md) | An owner's periodic veto delays the clearance of uncoupled pairs |
-| [W1](bug-W1.md) | A delayed channel that never settles can keep too large a noise unit |
 | [W4](bug-W4.md) | A response with a slow part is sized beyond its errors |
 | [W5](bug-W5.md) | A large coupling that is active in only some experiments can be cleared |
 | [W9](bug-W9.md) | A response that needs a longer push than screening uses is cleared |
@@ -64,6 +64,7 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 | --- | --- |
 | [acknowledged_stop_vanishes](bug-acknowledged_stop_vanishes.md) | An acknowledged stop with a released id vanished |
 | [added_parameter_withdraws_range](bug-added_parameter_withdraws_range.md) | Adding a parameter withdrew the ranges of the others |
+| [amplitude_reset_hides_growth](bug-amplitude_reset_hides_growth.md) | After an amplitude reset, no growth outdated a limit |
 | [analysis_child_lacks_unit_history](bug-analysis_child_lacks_unit_history.md) | A large fleet's couplings kept bounds in a channel's old unit |
 | [apply_of_another_agent_drops_record](bug-apply_of_another_agent_drops_record.md) | `record_parameters` was ignored inside the `apply` of another loop |
 | [automatic_retest_ignores_fleet_change](bug-automatic_retest_ignores_fleet_change.md) | An automatic retest cleared values that were never pushed |
@@ -104,7 +105,10 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 | [damaged_member_file_ends_node](bug-damaged_member_file_ends_node.md) | A flipped bit in the `member` file ended the node at every start |
 | [dated_reading_breaks_guardrail](bug-dated_reading_breaks_guardrail.md) | A guardrail violation in a `DatedReading` never reached the service |
 | [dated_reading_stalls_async_ramp](bug-dated_reading_stalls_async_ramp.md) | One exception froze an `AsyncAgent` in mid-ramp |
+| [declared_lag_ignored_on_weak_sides](bug-declared_lag_ignored_on_weak_sides.md) | A diagnosis sought slow parts that the channel's declared lag excludes |
 | [delay_masks_closing_phase_of_ramp](bug-delay_masks_closing_phase_of_ramp.md) | A receiver with a delay voided every push of a slew-limited sender |
+| [delayed_source_blames_wrong_sender](bug-delayed_source_blames_wrong_sender.md) | A violation in a delayed sample was attributed to the pushes at its arrival |
+| [delayed_source_voids_most_experiments](bug-delayed_source_voids_most_experiments.md) | Most experiments were void on a channel whose samples arrive several trials late |
 | [delayed_timeouts_misreported](bug-delayed_timeouts_misreported.md) | Timeouts that became frequent after a delay were cleared or sized at the timeout value |
 | [delayed_violation_blames_next_sender](bug-delayed_violation_blames_next_sender.md) | A delayed violation was charged to the next sender, and its cause kept full amplitude |
 | [delayed_violation_keeps_amplitude](bug-delayed_violation_keeps_amplitude.md) | After a delayed violation, the sender kept its full amplitude for the rest of the round |
@@ -124,16 +128,20 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 | [expiry_hides_own_violation](bug-expiry_hides_own_violation.md) | A sender's own violation was forgotten if its lease expired |
 | [exploring_sender_blocks_guarded_hold](bug-exploring_sender_blocks_guarded_hold.md) | A sender whose trials violate a neighbour's guardrail kept that neighbour from holding |
 | [export_omits_outdated_mark](bug-export_omits_outdated_mark.md) | Exports and lists of pairs did not mark outdated verdicts |
+| [extrapolated_curve_hides_growth](bug-extrapolated_curve_hides_growth.md) | A curve that was continued beyond its pushes hid a growth |
 | [failed_over_exporter_blocks_readings](bug-failed_over_exporter_blocks_readings.md) | A query had no reading after its exporter failed over |
 | [failed_readbacks_skip_ramp](bug-failed_readbacks_skip_ramp.md) | A hold that failed read-backs ended returned to the tuner's values in one step |
 | [failed_replace_blocks_restore](bug-failed_replace_blocks_restore.md) | A failed `--credentials replace` blocked the next restore |
 | [fast_tuner_harm_is_averaged_away](bug-fast_tuner_harm_is_averaged_away.md) | A fast tuner's harm in ordinary operation was averaged away |
 | [fence_disarmed_by_replacement_ramp](bug-fence_disarmed_by_replacement_ramp.md) | A replacement's ramp disarmed the fence |
+| [fence_reverts_ramp_beyond_neutral](bug-fence_reverts_ramp_beyond_neutral.md) | A fence set a loop to neutral again after its return had passed neutral |
 | [fenced_ramp_stuck_after_expiry](bug-fenced_ramp_stuck_after_expiry.md) | A fenced ramp back was rejected after the fence had ended the push |
+| [finer_quantum_keeps_noise_unit](bug-finer_quantum_keeps_noise_unit.md) | A quantum that proves finer leaves the noise unit at the coarser one |
 | [fleet_change_forgets_time_of_day](bug-fleet_change_forgets_time_of_day.md) | After a change of a channel's unit, a daily coupling was cleared at other hours |
 | [forked_worker_keeps_lock](bug-forked_worker_keeps_lock.md) | A forked worker kept the dead tuner's lock |
 | [frequent_timeouts_cleared](bug-frequent_timeouts_cleared.md) | A push that made timeouts 100 times as frequent was cleared |
 | [frozen_guardrail_allows_grant](bug-frozen_guardrail_allows_grant.md) | A paused guardrail loop did not prevent a grant |
+| [frozen_sensor_clears_coupling](bug-frozen_sensor_clears_coupling.md) | A sensor that froze in one sweep cleared a coupling in the next |
 | [full_disk_hold_without_marker](bug-full_disk_hold_without_marker.md) | With a full state directory, a hold started without a marker |
 | [full_disk_makes_watchdog_overwrite_tuner](bug-full_disk_makes_watchdog_overwrite_tuner.md) | With a full state directory, the watchdog overwrote a running tuner |
 | [full_store_drops_guardrail](bug-full_store_drops_guardrail.md) | On a full store, a guardrail violation did not reach the sender |
@@ -141,6 +149,7 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 | [full_store_loses_amplitude_reduction](bug-full_store_loses_amplitude_reduction.md) | A violation on a full store was forgotten after the documented restart |
 | [full_store_restart_refuses_cancel](bug-full_store_restart_refuses_cancel.md) | Nodes that restarted on a full store refused status, pause and cancel |
 | [gain_change_clears_coupling](bug-gain_change_clears_coupling.md) | Couplings were cleared after a sensor's gain fell 1,000 times in mid-sweep |
+| [garbage_readings_clear_pairs](bug-garbage_readings_clear_pairs.md) | Holds that consist of garbage values cleared couplings |
 | [goal_change_keeps_limits](bug-goal_change_keeps_limits.md) | A reversed goal left limits current and the alert silent |
 | [growth_alert_keeps_old_owner](bug-growth_alert_keeps_old_owner.md) | A growth alert stayed with a loop's earlier owner |
 | [guardrail_unread_during_ramp_back](bug-guardrail_unread_during_ramp_back.md) | An unheld loop's guardrail was not read during a round's last ramp back |
@@ -152,12 +161,14 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 | [huge_code_inflates_min_scale](bug-huge_code_inflates_min_scale.md) | One hold of a huge error code cleared real couplings |
 | [hung_write_repeats_late](bug-hung_write_repeats_late.md) | A hung write was repeated with exponential backoff |
 | [hung_writes_disable_apply](bug-hung_writes_disable_apply.md) | After 8 hung calls, the agent never called `apply` again |
+| [imprecise_own_shape_missizes](bug-imprecise_own_shape_missizes.md) | Effects on a channel with a rejected or inverse step could be 30% too large |
 | [instant_sum_omits_down_target](bug-instant_sum_omits_down_target.md) | An instant `sum()` omitted a target that was down |
 | [interrupt_in_worker_thread](bug-interrupt_in_worker_thread.md) | Ctrl-C did not end a push if another thread received the signal |
 | [interrupted_restore_never_ends](bug-interrupted_restore_never_ends.md) | An interrupted restore of a well-filled store never ended |
 | [invalid_stop_crashes_workers](bug-invalid_stop_crashes_workers.md) | A refused stop put a node's workers into a crash loop |
 | [ipv6_host_name_is_unreachable](bug-ipv6_host_name_is_unreachable.md) | Host names with only IPv6 addresses formed no cluster |
 | [joint_check_masked_by_third_parameter](bug-joint_check_masked_by_third_parameter.md) | A helpful third parameter masked the joint check of two others |
+| [joint_probe_hides_weaker_harm](bug-joint_probe_hides_weaker_harm.md) | With several parameters, a weaker harm still gave a complete limit |
 | [joint_push_needs_no_confirmation](bug-joint_push_needs_no_confirmation.md) | A new joint push needed no confirmation |
 | [K3](bug-K3.md) | With a slow `fsync`, tuners resumed late after an emergency stop |
 | [K6](bug-K6.md) | A watchdog and a late agent that ramped at once exceeded the slew limit |
@@ -168,6 +179,8 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 | [K17](bug-K17.md) | etcd 3.5.6 was accepted, and a backup's header could have the wrong format |
 | [killed_sidecar_leaves_command_running](bug-killed_sidecar_leaves_command_running.md) | A killed sidecar's command outlived its timeout |
 | [lasting_spread_cleared](bug-lasting_spread_cleared.md) | A spread that follows the sender's largest recent setpoint was cleared |
+| [lasting_timeouts_misreported](bug-lasting_timeouts_misreported.md) | Timeouts that outlasted their cause were sized too low |
+| [late_release_lists_false_probe](bug-late_release_lists_false_probe.md) | A response that was released late could be listed for the other probe too |
 | [late_report_keeps_amplitude](bug-late_report_keeps_amplitude.md) | A violation that was reported after its round reduced nothing |
 | [late_spread_cleared](bug-late_spread_cleared.md) | A spread that is released late, and that the tuner's own trials keep on, was cleared |
 | [leader_restart_repeats_resolution](bug-leader_restart_repeats_resolution.md) | A leader's orderly restart repeated a resolution |
@@ -186,14 +199,21 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 | [N1](bug-N1.md) | A later sweep under faults left a removed coupling undecided |
 | [N8](bug-N8.md) | A brief outside violation left an innocent sender at half amplitude |
 | [narrower_push_hides_growth](bug-narrower_push_hides_growth.md) | After a narrower push, a tripled harm fired no growth alert |
+| [narrower_push_keeps_harm_removed](bug-narrower_push_keeps_harm_removed.md) | After a narrower push, a harm that grew stayed removed |
+| [narrower_push_withdraws_diagnosed_limit](bug-narrower_push_withdraws_diagnosed_limit.md) | A clearance at a narrower push withdrew the range of a harm that only the diagnosis had found |
 | [new_harm_side_keeps_limits_current](bug-new_harm_side_keeps_limits_current.md) | A new harm on the other side left the limit current |
 | [new_signing_key_lasts_one_start](bug-new_signing_key_lasts_one_start.md) | A node that started once with `--new-signing-key` refused its next start |
 | [no_retest_after_long_veto](bug-no_retest_after_long_veto.md) | No retest started after a long veto had ended |
+| [noisy_pulse_collapses_irregular_limit](bug-noisy_pulse_collapses_irregular_limit.md) | One noisy pulse ended a range long before a harmful band |
 | [numpy_hold_cap_breaks_marker](bug-numpy_hold_cap_breaks_marker.md) | A numpy scalar as `max_hold_seconds` made every marker unsaveable |
 | [numpy_timestamp_disconnects_agent](bug-numpy_timestamp_disconnects_agent.md) | A numpy timestamp in a `DatedReading` disconnected the agent for good |
 | [offline_backup_ignores_node_cache](bug-offline_backup_ignores_node_cache.md) | `vantra backup --offline` did not find the node's etcd |
+| [offline_helped_receiver_loses_limit](bug-offline_helped_receiver_loses_limit.md) | A helped receiver that was offline lost its protection |
 | [old_node_drops_provisional_flag](bug-old_node_drops_provisional_flag.md) | An old node turned a provisional verdict into a final one with the same version |
+| [old_removed_host_adds_voters](bug-old_removed_host_adds_voters.md) | A removed host that ran 0.3.0 added voters |
 | [old_sample_prolongs_later_holds](bug-old_sample_prolongs_later_holds.md) | One outage of a scraped read-back prolonged every later hold |
+| [old_summary_skips_outdated_limit](bug-old_summary_skips_outdated_limit.md) | A diagnosis of 0.3.0 was out of date on its page, and current in the list of limits |
+| [old_tolerance_overrides_new](bug-old_tolerance_overrides_new.md) | An earlier tolerance for one receiver overrode a stricter new one for all |
 | [ops_assume_lost_learner](bug-ops_assume_lost_learner.md) | `--assume-lost` recovered no quorum if another node was a learner |
 | [ops_damaged_database](bug-ops_damaged_database.md) | One damaged etcd database prevented the quorum after a power loss |
 | [ops_empty_disk_stop](bug-ops_empty_disk_stop.md) | Without a quorum, a node with an empty disk accepted no stop |
@@ -208,7 +228,10 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 | [ops_zeroed_backup_sector](bug-ops_zeroed_backup_sector.md) | `vantra restore` accepted a damaged backup and restored a prefix of it |
 | [optuna_disturbed_failure_is_kept](bug-optuna_disturbed_failure_is_kept.md) | A disturbed attempt that raised failed its Optuna trial |
 | [optuna_samplers_leave_narrowed_range](bug-optuna_samplers_leave_narrowed_range.md) | Two Optuna samplers broke `narrow_range` |
+| [other_writer_before_edge_is_missed](bug-other_writer_before_edge_is_missed.md) | With short trials and a delayed read-back, another writer passed for a slow scrape |
 | [outdated_clearance_is_unmarked](bug-outdated_clearance_is_unmarked.md) | A clearance from before a fleet change was shown as a current one |
+| [outdated_directory_ends_workers](bug-outdated_directory_ends_workers.md) | One node with an outdated directory ended the workers of a current node |
+| [outside_violation_halves_strong_sender](bug-outside_violation_halves_strong_sender.md) | A brief outside violation left a strongly coupled sender at half amplitude |
 | [own_violation_halves_predecessor](bug-own_violation_halves_predecessor.md) | A loop's own violation left its uncoupled predecessor at half amplitude |
 | [partial_fixed_brute_force_raises](bug-partial_fixed_brute_force_raises.md) | `BruteForceSampler` inside a `PartialFixedSampler` still raised in a narrowed range |
 | [partial_stop_confirms_open_push](bug-partial_stop_confirms_open_push.md) | Without a quorum, a stop counted a loop as confirmed while its push was in force |
@@ -229,16 +252,21 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 | [provisional_verdict_complete_limit](bug-provisional_verdict_complete_limit.md) | A provisional verdict gave a complete range |
 | [provisional_verdict_resets_repeated_harm](bug-provisional_verdict_resets_repeated_harm.md) | A provisional verdict made the alerts forget the last sweep's harm |
 | [pruned_attempt_repeats_in_tight_loop](bug-pruned_attempt_repeats_in_tight_loop.md) | A disturbed attempt that was pruned at once was repeated in a tight loop |
+| [push_ended_as_preexisting_is_not_blamed](bug-push_ended_as_preexisting_is_not_blamed.md) | A push that ended as `guardrail_preexisting` was no suspect of the violation that it caused |
 | [push_limit_ignores_quarantine](bug-push_limit_ignores_quarantine.md) | A new `max_concurrent_pushes` ignored a quarantined push |
+| [python312_exit_abandons_push](bug-python312_exit_abandons_push.md) | On Python 3.12.0 to 3.12.2, a tuner that exited without `close` left its push in force |
 | [quarantine_blocks_other_resources](bug-quarantine_blocks_other_resources.md) | With `max_concurrent_pushes`, a quarantine denied leases on unrelated resources |
 | [quarantine_metric_lost_after_restart](bug-quarantine_metric_lost_after_restart.md) | `vantra_quarantines` was 0 after a restart without a quorum |
+| [raised_amplitude_loses_dead_zone_coupling](bug-raised_amplitude_loses_dead_zone_coupling.md) | A violation at a raised amplitude halved it to below the one that was safe |
 | [ramp_back_not_marked_disturbed](bug-ramp_back_not_marked_disturbed.md) | Neighbours' trials were not disturbed during a sender's ramp back |
 | [ramp_misses_write_before_readback](bug-ramp_misses_write_before_readback.md) | A ramp back overwrote another writer's value |
+| [range_aggregate_omits_down_target](bug-range_aggregate_omits_down_target.md) | An aggregate of a range function omitted a target that was down |
 | [range_withdrawn_without_resolution](bug-range_withdrawn_without_resolution.md) | An agent's range was withdrawn although the coupling was not resolved |
 | [readded_loop_resolved_without_bound](bug-readded_loop_resolved_without_bound.md) | A coupling was resolved without a bound after its loop had left the fleet |
 | [ready_before_evidence_repair](bug-ready_before_evidence_repair.md) | `/readyz` was 200 before evidence was repaired |
 | [reconnect_clears_standing_violation](bug-reconnect_clears_standing_violation.md) | A reconnection erased a standing violation |
 | [reconnected_duplicate_keeps_verdict](bug-reconnected_duplicate_keeps_verdict.md) | A partitioned duplicate that connected again caused no retest |
+| [rediagnosis_drops_helped_receiver](bug-rediagnosis_drops_helped_receiver.md) | A second diagnosis dropped the limit of a receiver whose verdict is helpful |
 | [reduced_senders_cancel_each_other](bug-reduced_senders_cancel_each_other.md) | After one violation with two suspects, most experiments were cancelled |
 | [refused_release_takes_effect](bug-refused_release_takes_effect.md) | A release that was refused with 507 took effect |
 | [refuted_shape_loses_own_lag](bug-refuted_shape_loses_own_lag.md) | A refuted step response took the measured own lag with it |
@@ -248,6 +276,8 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 | [removed_host_breaks_quorum](bug-removed_host_breaks_quorum.md) | A removed host that booted once left voters that ended the quorum |
 | [removed_host_keeps_serving](bug-removed_host_keeps_serving.md) | A removed host's workers ran under the name of its successor |
 | [removed_hosts_admit_each_other](bug-removed_hosts_admit_each_other.md) | Two removed hosts confirmed each other's outdated list of hosts |
+| [removed_majority_keeps_serving](bug-removed_majority_keeps_serving.md) | Two removed hosts of three ran a second cluster |
+| [removed_majority_resumes_serving](bug-removed_majority_resumes_serving.md) | Two removed hosts served again while the remaining host rejoined |
 | [removed_probe_drops_diagnosed_harm](bug-removed_probe_drops_diagnosed_harm.md) | A removed probe dropped the limit of a harm that only the diagnosis had found |
 | [removed_probe_resolves_harm](bug-removed_probe_resolves_harm.md) | A harm counted as resolved after its probe was removed from the fleet file |
 | [renamed_parameter_silences_alert](bug-renamed_parameter_silences_alert.md) | A renamed parameter left its harm removed for good |
@@ -255,11 +285,14 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 | [repaired_receiver_blocks_map_reads](bug-repaired_receiver_blocks_map_reads.md) | After a corrupt receiver without couplings was saved again, no node could read the map |
 | [repeated_report_undoes_reset](bug-repeated_report_undoes_reset.md) | A repeated report of an old violation undid an amplitude reset |
 | [repeated_restore_confirmation_fails](bug-repeated_restore_confirmation_fails.md) | A repeated confirm-restore exited with 1 |
+| [repeated_scraped_violation_is_backdated](bug-repeated_scraped_violation_is_backdated.md) | A new session dated a scraped violation up to a scrape interval too early |
 | [replaced_host_blocks_rejoins](bug-replaced_host_blocks_rejoins.md) | A replaced host that booted once left a learner, and no node could rejoin |
+| [replaced_host_discards_restore](bug-replaced_host_discards_restore.md) | A replaced host initialized the new store, and the restore was discarded |
 | [replaced_retest_is_not_archived](bug-replaced_retest_is_not_archived.md) | An automatic retest that `sweep start` replaced vanished |
 | [reset_halves_innocent_sender_for_weeks](bug-reset_halves_innocent_sender_for_weeks.md) | After `amplitude reset` of a violation's cause, an innocent sender stayed halved for three weeks |
 | [restart_erases_hold_time](bug-restart_erases_hold_time.md) | A tuner's restart erased its hold from the budget |
 | [restart_repeats_watchdog_restore](bug-restart_repeats_watchdog_restore.md) | A restarted agent repeated the restore of the watchdog |
+| [restart_reserve_aborts_copy](bug-restart_reserve_aborts_copy.md) | A node allocated its freed reserve again, and aborted every copy |
 | [restarted_tuner_misses_range](bug-restarted_tuner_misses_range.md) | A restarted tuner got the full range although its agent was connected |
 | [restore_drifts_with_readback_offset](bug-restore_drifts_with_readback_offset.md) | A read-back's offset was added to the setpoint at every hold |
 | [restore_dropped_after_short_outage](bug-restore_dropped_after_short_outage.md) | An actuator outage at a hold's end dropped the restore for good |
@@ -271,6 +304,8 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 | [revocation_accepts_wrong_id](bug-revocation_accepts_wrong_id.md) | `vantra credentials revoke --id` reported success for a wrong id or name |
 | [revocation_misses_later_generation](bug-revocation_misses_later_generation.md) | After a restore, revoking a name missed its later credentials |
 | [rollback_ignores_pending_fleet](bug-rollback_ignores_pending_fleet.md) | Applying the previous file did not withdraw a pending fleet |
+| [safety_schedule_without_unfenced_loop](bug-safety_schedule_without_unfenced_loop.md) | Some seeds gave no safety schedule |
+| [scraped_ramp_exceeds_cap](bug-scraped_ramp_exceeds_cap.md) | With a slew limit and a scraped read-back, a dead agent's restore ended after the hold cap |
 | [scraped_readback_voids_every_push](bug-scraped_readback_voids_every_push.md) | A read-back that was scraped less than twice a trial voided every push |
 | [second_diagnosis_drops_retained_harm](bug-second_diagnosis_drops_retained_harm.md) | The second diagnosis after a channel's removal dropped the limit of that channel |
 | [second_interrupt_abandons_ramp](bug-second_interrupt_abandons_ramp.md) | A second Ctrl-C abandoned the ramp back |
@@ -279,6 +314,7 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 | [settling_sample_becomes_expected_reading](bug-settling_sample_becomes_expected_reading.md) | A sample of a settling actuator was taken for its rounding |
 | [shared_read_is_refused_early](bug-shared_read_is_refused_early.md) | A read that joined a waiting read got 429 without having waited 0.4 s |
 | [short_cap_receiver_starves_sweep](bug-short_cap_receiver_starves_sweep.md) | A receiver with a short hold cap took every round while other pairs waited |
+| [short_washout_clears_late_release](bug-short_washout_clears_late_release.md) | A late release was cleared if the loops' limits shortened its washout |
 | [shown_fleet_exceeds_size_limit](bug-shown_fleet_exceeds_size_limit.md) | `fleet apply` refused the output of `fleet show` |
 | [sidecar_error_reveals_password](bug-sidecar_error_reveals_password.md) | An error page could put the Base64 of the plant's password into the sidecar's log |
 | [sidecar_hold_ignores_unresolved_trial_write](bug-sidecar_hold_ignores_unresolved_trial_write.md) | A trial's unresolved write did not delay the hold |
@@ -302,12 +338,17 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 | [slow_readback_delays_watchdog_restore](bug-slow_readback_delays_watchdog_restore.md) | With a slow read-back, the watchdog's restore ended after the hold cap |
 | [slow_release_below_trials_cleared](bug-slow_release_below_trials_cleared.md) | A response that is released late, and that the tuner's own trials keep on, was cleared |
 | [slow_release_cleared](bug-slow_release_cleared.md) | A coupling of 50 noise units that released two minutes late was cleared |
+| [slow_scrape_voids_every_push](bug-slow_scrape_voids_every_push.md) | A slow exporter of `read_parameters` made the agent's own edges look like another writer's |
 | [small_harm_never_alerts](bug-small_harm_never_alerts.md) | A harm of 1.35 times `min_effect` that appeared after the first sweep often did not alert |
+| [spread_collapses_mean_limit](bug-spread_collapses_mean_limit.md) | The spread of far pushes narrowed the limit of the mean to nothing |
+| [stale_journal_returns_loop_to_extreme](bug-stale_journal_returns_loop_to_extreme.md) | A ramp from an outdated record moved a neutral loop back to its extreme |
 | [stale_own_lag_clears_slow_coupling](bug-stale_own_lag_clears_slow_coupling.md) | An own lag from an earlier sweep was never dropped |
 | [stale_quantum_after_sensor_change](bug-stale_quantum_after_sensor_change.md) | A quantum from an earlier sweep was never unlearned |
 | [stale_sample_proves_neutral](bug-stale_sample_proves_neutral.md) | A sample from before a push proved that it had ended |
+| [stale_sample_returns_tuner_to_extreme](bug-stale_sample_returns_tuner_to_extreme.md) | After an outage of the actuator, a ramp moved the running tuner back toward the push |
 | [stalled_alert_outside_measurement_hours](bug-stalled_alert_outside_measurement_hours.md) | `VantraSweepStalled` fired while a sweep waited for its measurement hours |
 | [stalled_alertmanager_keeps_resolved_alert](bug-stalled_alertmanager_keeps_resolved_alert.md) | A stalled Alertmanager kept an ended alert for 24 hours |
+| [stalled_copy_blocks_rejoins](bug-stalled_copy_blocks_rejoins.md) | One nearly full disk kept every other crashed node from returning |
 | [stalled_exports_block_client](bug-stalled_exports_block_client.md) | Stalled exports blocked another client although other nodes were idle |
 | [step_rounding_leaves_limits](bug-step_rounding_leaves_limits.md) | Rounding to `steps` took a write outside the owner's limits |
 | [stepped_float_leaves_its_grid](bug-stepped_float_leaves_its_grid.md) | A float with a step left its grid when its minimum was narrowed |
@@ -321,6 +362,7 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 | [suggest_int_leaves_narrowed_range](bug-suggest_int_leaves_narrowed_range.md) | `suggest_int` drew below a narrowed range |
 | [sum_over_targets_is_never_decided](bug-sum_over_targets_is_never_decided.md) | A sum over staggered Prometheus targets never got a verdict for a coupling |
 | [suspect_labelled_helpful](bug-suspect_labelled_helpful.md) | A suspect was labelled helpful although its other push harmed |
+| [suspended_node_releases_later_quarantine](bug-suspended_node_releases_later_quarantine.md) | A node whose clock had stopped executed an old release |
 | [T1](bug-T1.md) | Several checks had been weakened to fit the code |
 | [T2](bug-T2.md) | Some tests depended on real time |
 | [terminated_backup_leaves_file](bug-terminated_backup_leaves_file.md) | A terminated backup left a file that was never deleted |
@@ -344,6 +386,7 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 | [U17](bug-U17.md) | Limits and Harms showed an old range, a wrong status and an unexplained order |
 | [U18](bug-U18.md) | A pair's page overstated its longest push and denied its measurement |
 | [unconfirmed_restore_has_no_metric](bug-unconfirmed_restore_has_no_metric.md) | No metric showed that a restore awaited its confirmation |
+| [ungranted_push_of_a_sender_is_blamed](bug-ungranted_push_of_a_sender_is_blamed.md) | A late report blamed a push without a lease, if its sender had another in that round |
 | [uniform_loss_repeats_elections](bug-uniform_loss_repeats_elections.md) | Equal loss on all links caused repeated elections |
 | [unit_change_clears_coupling](bug-unit_change_clears_coupling.md) | Readings in an old unit cleared real couplings |
 | [unit_change_ends_alert](bug-unit_change_ends_alert.md) | A new unit resolved an alert and relabelled old sizes |
@@ -351,6 +394,7 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 | [unit_change_keeps_tolerance](bug-unit_change_keeps_tolerance.md) | A tolerance in W was reused in kW |
 | [unit_ignores_cache_directory](bug-unit_ignores_cache_directory.md) | Under the systemd unit, etcd was cached in the data directory |
 | [unreachable_evidence_is_overwritten](bug-unreachable_evidence_is_overwritten.md) | A node that reached etcd but not its peers took intact evidence for lost |
+| [unreachable_learner_blocks_rejoins](bug-unreachable_learner_blocks_rejoins.md) | A learner with a blocked peer port kept every other crashed node from returning |
 | [unreadable_database_keeps_node_down](bug-unreadable_database_keeps_node_down.md) | An unreadable etcd database kept its node down beside a quorum |
 | [unsaved_delivery_delays_resolution](bug-unsaved_delivery_delays_resolution.md) | A resolution came 10 minutes late if the alert's delivery had not been saved |
 | [unsaved_stop_is_acknowledged](bug-unsaved_stop_is_acknowledged.md) | A stop that no disk had was acknowledged like a saved one |
@@ -359,7 +403,10 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 | [variance_coupling_cleared_in_small_fleet](bug-variance_coupling_cleared_in_small_fleet.md) | A rise of the variance between two loops was mostly cleared |
 | [variance_harm_hidden_by_mean](bug-variance_harm_hidden_by_mean.md) | A harm of the variance was dropped, and the pair read as helpful |
 | [veto_ignored_while_waiting_for_dwell](bug-veto_ignored_while_waiting_for_dwell.md) | `can_participate` was not called while a push waited for its dwell time |
+| [veto_retries_extend_wait](bug-veto_retries_extend_wait.md) | Retried rounds extended the wait for a vetoing loop to 40 hours |
 | [veto_wait_exceeds_day](bug-veto_wait_exceeds_day.md) | With long trials, a sweep waited up to 83 hours for a vetoing loop |
+| [vetoed_washout_blocks_clearance](bug-vetoed_washout_blocks_clearance.md) | An owner's periodic veto delayed the clearance of uncoupled pairs |
+| [W1](bug-W1.md) | A delayed channel that never settles kept too large a noise unit |
 | [W2](bug-W2.md) | One recorded series missed 27% of its couplings |
 | [W3](bug-W3.md) | Limits were too often unsafe beside a small or reversed slow part |
 | [W6](bug-W6.md) | Whether a train's error codes were dropped depended on its draw |
@@ -371,11 +418,13 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 | [washout_collapses_noiseless_unit](bug-washout_collapses_noiseless_unit.md) | After washouts, a sweep of a plant without noise never ended |
 | [watchdog_fails_recording_apply](bug-watchdog_fails_recording_apply.md) | The watchdog never released a lease if `apply` calls `record_parameters` |
 | [watchdog_joins_slow_restore](bug-watchdog_joins_slow_restore.md) | The watchdog joined the restore of a running agent with a slow `apply` |
+| [watchdog_overwrites_restarted_tuner](bug-watchdog_overwrites_restarted_tuner.md) | The watchdog repeated its restore in a restarted tuner's first trial |
 | [watchdog_ramp_exceeds_slew_with_steps](bug-watchdog_ramp_exceeds_slew_with_steps.md) | With `steps`, the watchdog exceeded the slew limit tenfold |
 | [watchdog_ramp_stalls_on_rounding](bug-watchdog_ramp_stalls_on_rounding.md) | The watchdog never left the extreme on an actuator that rounds |
 | [watchdog_ramps_from_stale_sample](bug-watchdog_ramps_from_stale_sample.md) | The watchdog ramped from a sample that predated the agent's last steps |
 | [watchdog_restore_exceeds_cap](bug-watchdog_restore_exceeds_cap.md) | Under a slew limit, the watchdog's restore ended a whole ramp after the cap |
 | [watchdog_writes_in_undisturbed_trials](bug-watchdog_writes_in_undisturbed_trials.md) | During an outage of the read-back, the watchdog wrote in trials that were not disturbed |
 | [weak_relays_false_coupling](bug-weak_relays_false_coupling.md) | Relays that were each below `min_effect` added up to a false coupling |
+| [weaker_harm_gives_complete_limit](bug-weaker_harm_gives_complete_limit.md) | A harm that was weaker during the diagnosis gave a complete limit |
 | [wrong_node_directory_removes_member](bug-wrong_node_directory_removes_member.md) | A machine with another node's directory removed that node's healthy member |
 | [zeroed_token_file_ends_node](bug-zeroed_token_file_ends_node.md) | A zeroed `bootstrap-token` file ended its node at each start |
