@@ -295,3 +295,24 @@ records the refusal for the check of statuses (d232a66). With the same seeds and
 | e847266 | 873 | 74,499 | 3,480 | 445 | 0.14 s | 0.42 s |
 
 No upgrade from 67e9a15 was run.
+
+## Runs for 0.4.0
+
+| run | commit | result |
+| --- | --- | --- |
+| 150 schedules from seed 3200000, and 587 from 3300000 | 338d499 | 3300401 failed: [a fence reverted a ramp](bug-fence_reverts_ramp_beyond_neutral.md). The second batch was stopped, with 8 unfinished. |
+| 172 from 3500000, `--readback`; 200 from 3400000, `--safety` | 338d499 | None failed. Two seeds [gave no schedule](bug-safety_schedule_without_unfenced_loop.md). |
+| 400 from 3600000, `--safety` | 397f88e2 | None failed. |
+| [N1](bug-N1.md)'s scenario, seeds 9201 to 9260 | 397f88e2 | 59 decided every pair. Seed 9236 left one pair at its deadline, under 758 faults; it was not traced. |
+| Separate machines in namespaces, 120 loops, seed 8841, 7 cores | ef3978a0 | Failed: see below. |
+| 400 loops of `generate_scenario.py --seed 9101` | 397f88e2 | 3,988 held loop-hours in 39 hours, against 2,030 in 23 at 7e6012e. |
+
+**Slow schedules.** Seed 3200112 seemed to hang, and took 1,072 core-seconds. Its diagnosis has a sender with 21 targets, and each round repeats the fits of all earlier sustained holds.
+Those fits are about half of the time of all schedules. Before these runs, none of 5,250 schedules from seed 1000000 had failed at 8b98225 and the four commits before it, and
+one of 280 from seed 3100000 at aaaa884, because [a released stop returned](bug-released_stop_returns.md).
+
+**Separate machines.** After `stop-without-quorum`, the nodes and agents took 21 s to return. The stop's release then came 2 s after the next fault had killed every node, and failed.
+Whether that restart is slower than at 7e6012e was not measured. `check` passed everything but completion, which a partial run does not reach. The stop may have stayed in force,
+so the later faults are weak evidence. After one node's fault, reads and writes were out for at most 1.5 s, and agents for 3.2 s; at c69db13 agents took up to 4.7 s.
+
+**Upgrades.** A first attempt on two cores each was overloaded: one run voided 170 of 429 experiments for late grants, and another aborted on a read that timed out. They were repeated on more cores.
