@@ -40,4 +40,6 @@ after 64 plant hours, with one of 8,312 pairs open.
 So saturated cores can still miss the limit (K1). The second run also voided more leases (851 of 1,346 grants, against 569 of 1,279) and had slower reads.
 One pair of runs does not separate that from the machine's load.
 
+On 9 cores, the whole campaign then [passed](../docs/promises.md#measured-on-real-processes), with sessions out for at most 4.1 s.
+
 **Tests.** `tests/api/test_busy_worker.py`, and `test_answer_to_a_ping_keeps_the_announced_interval` in `tests/api/test_keepalives.py`.

@@ -214,7 +214,7 @@ of the admission queue, so the oldest one starved while the limit was binding. a
 
 ## Real processes, at commit c69db13
 
-[The promises](../docs/promises.md#measured-on-real-processes) have the results. Every check passed in both campaigns.
+The results are [below](#figures-at-b2c61ec-and-c69db13). Every check passed in both campaigns.
 
 The run at d7f2197 had asked too much of its machines, and lost its history. This time the fleet had 120 loops at speed 50, the run ended with its last fault, and
 the driver saves the history after an error. A rehearsal in network namespaces (795b47a, seed 850, speed 40) passed, but showed two gaps: no coupling was confirmed in its 7.6 plant hours,
@@ -278,7 +278,7 @@ The detector's tests of error rates and contract cases now use `StrictSweep`, wh
 The campaign (seed 870) and both upgrades ran beside a sweep of 20,000 loops, on 32 cores with 92 runnable threads on average. That was too much for speed 100.
 Of 13,399 experiments, 6,314 were void for `late_grant`, 914 for `late_push` and 409 for `actuator_error`, and 40,857 reads got HTTP 429.
 
-**The campaign passed P1 to P7, and failed the checks of failover, guardrails and emergency stops.** [The promises](../docs/promises.md#measured-on-real-processes) have the figures.
+**The campaign passed P1 to P7, and failed the checks of failover, guardrails and emergency stops.** The figures are [below](#figures-at-b2c61ec-and-c69db13).
 No failure was traced, and the run was not repeated. The agent's timeout (2b4d521) and its read-backs (a0e5c31) have changed since c69db13, so the same seed should be run on idle cores.
 
 Of the repeated pages, 216 were answered, all unchanged and up to 302 s after their first read. 379 got HTTP 410, and 503 another error or no response.
@@ -296,6 +296,45 @@ records the refusal for the check of statuses (d232a66). With the same seeds and
 
 No upgrade from 67e9a15 was run.
 
+## Figures at b2c61ec and c69db13
+
+| Failed at b2c61ec | Violations | Worst, in real time | Limit |
+| --- | --- | --- | --- |
+| Failover | Agent sessions in 11 of 30 faults, and writes in one of them | 9.4 s and 5.5 s | 5 s |
+| Guardrails | 6 | 0.76 s until neutral | A trial of 0.15 s, plus any ramp |
+| Emergency stops | 1 of 800 receipts | 0.32 s | Two trials, plus any ramps |
+
+That run shared its cores with a sweep of 20,000 loops, and voided 84% of its experiments. So it confirmed few couplings, and is weak evidence for P6.
+Overload is the likely cause of the failures, but no run on idle cores has excluded a regression.
+
+| | One machine, b2c61ec | One machine, c69db13 | Separate machines, c69db13 |
+| --- | --- | --- | --- |
+| AMD EPYC cores | 32, with 92 runnable threads on average | 6 | Virtual machines: 2 per node, and 3 for the load |
+| Loops, and `--speed` | 400, 100 | 400, 100 | 120, 50 |
+| Faults | 42 | 42 | 22, and a power loss of all nodes during 14 pushes |
+| Map reads | 100,953 | 108,653 | 69,445 |
+| Acknowledged writes | 7,811 | 4,179 | 4,495 |
+| Leases | 6,283 | 3,534 | 1,786 |
+| Pairs with a verdict | 4,871 of 8,460 | 8,753 of 8,796 | 806 of 1,004 |
+| Couplings above `min_effect`: found, cleared, still open | 7, 1, 210 | 180, 2, 25 | 22, 0, 20 |
+| False detections | 0 | 0 | 0 |
+
+All runs ended with their last fault, so they do not show that a sweep completes; the [upgrades](../docs/verification.md#upgrades) and the
+[fault schedules](../docs/simulation.md#fault-schedules) do. The three cleared couplings had been pushed at half amplitude, which their verdicts state.
+
+| Longest outage in both runs at c69db13, after one node's | Reads | Lease grants | Agent sessions |
+| --- | --- | --- | --- |
+| Crash | 1.9 s | 2.0 s | 1.1 s |
+| Pause | 0.8 s | 2.3 s | 4.6 s |
+| Partition | 1.4 s | 2.2 s | 4.7 s |
+| Inbound partition | 1.5 s | 2.1 s | 4.2 s |
+| Full disk | 1.5 s | 0.1 s | 0.8 s |
+| Lost or rolled-back disk | 1.4 s | 1.6 s | 1.3 s |
+
+At b2c61ec, reads were out for at most 4.1 s, and grants for 2.1 s. An outage of grants counts only while leases are requested. The virtual machines' network is tunnelled, and their speed varies between runs.
+
+A further run on one machine at c69db13 sent four emergency stops while 368 to 385 loops were held. No loop resumed late: the slowest took 69% of its limit.
+
 ## Runs for 0.4.0
 
 | run | commit | result |
@@ -304,6 +343,7 @@ No upgrade from 67e9a15 was run.
 | 172 from 3500000, `--readback`; 200 from 3400000, `--safety` | 338d499 | None failed. Two seeds [gave no schedule](bug-safety_schedule_without_unfenced_loop.md). |
 | 400 from 3600000, `--safety` | 397f88e2 | None failed. |
 | [N1](bug-N1.md)'s scenario, seeds 9201 to 9260 | 397f88e2 | 59 decided every pair. Seed 9236 left one pair at its deadline, under 758 faults; it was not traced. |
+| Campaign of 400 loops with all 42 faults, seed 8831, 9 cores | ef3978a0 | [Passed](../docs/promises.md#measured-on-real-processes), and its sweep completed. |
 | Separate machines in namespaces, 120 loops, seed 8841, 7 cores | ef3978a0 | Failed: see below. |
 | 400 loops of `generate_scenario.py --seed 9101` | 397f88e2 | 3,988 held loop-hours in 39 hours, against 2,030 in 23 at 7e6012e. |
 
