@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import math
 import random
 
 import msgspec
@@ -46,6 +47,7 @@ class ChangingPlant:
         self.channel_effects = {}  # Further effects, by channel id.
         self.scales = {"first": 1.0, "second": 1.0}  # The channels' unit per noise unit.
         self.load = 0.0  # The value of the sender's first parameter.
+        self.min_load = -math.inf  # The actuator stops there.
         self.values = {}  # Of all of its parameters.
         self.offline_loops = set()
         self.has_readback = False  # Of `load`.
@@ -166,6 +168,7 @@ class ChangingPlant:
     def _apply_values(self, values):
         self.values |= values
         self.load = next(iter(values.values()), self.load) if "load" not in values else values["load"]
+        self.load = max(self.load, self.min_load)
 
     def _read_channels(self, loop_id):
         readings = {x["id"]: self._rng.gauss(100, 1) for x in self.loops[loop_id].get("channels", ())}

@@ -179,14 +179,75 @@ def test_one_noisy_pulse_does_not_end_the_range_long_before_a_harmful_band(plant
         assert 0.15 < (await plant.get_limit()).high < 0.28
 
 
-@pytest.mark.xfail(strict=True, reason="slightly_weaker_harm_gives_complete_limit")
-def test_harm_that_is_a_fifth_weaker_during_the_diagnosis_gives_no_unsafe_complete_limit(plant):
+@pytest.mark.parametrize(("dead_zone", "has_joint_probe"), [(0.2, False), (0.1, False), (0.15, True)])
+def test_harm_that_starts_later_during_the_diagnosis_gives_no_complete_limit(
+    plant, dead_zone, has_joint_probe
+):
     plant.effects["first"] = lambda load: 60 * max(load, 0)
+    if has_joint_probe:
+        plant.loops["sender"]["parameters"]["fan"] = build_parameter()
 
     @plant.run_script
     async def run_test():
         await plant.run_sweep()
-        plant.effects["first"] = lambda load: 60 * max(load - 0.2, 0)
+        plant.effects["first"] = lambda load: 60 * max(load - dead_zone, 0)
+        await plant.run_diagnosis()
+        assert (await plant.get_limit()).incomplete_receivers == {"first": "inconclusive"}
+        plant.effects["first"] = lambda load: 60 * max(load, 0)
+        await plant.run_diagnosis(is_incremental=True)
+        limit = await plant.get_limit()
+        assert limit.high < 0.05 and limit.is_complete
+
+
+def test_harm_that_starts_earlier_in_a_later_sweep_outdates_the_limit(plant):
+    plant.effects["first"] = lambda load: 60 * max(load - 0.15, 0)
+
+    @plant.run_script
+    async def run_test():
+        await plant.remove_harm()
+        await plant.run_sweep()
+        assert ((await plant.get_limit()).is_outdated, await plant.list_alerts()) == (False, [])
+        plant.effects["first"] = lambda load: 60 * max(load, 0)
+        await plant.run_sweep()
+        assert ((await plant.get_limit()).is_outdated, await plant.list_alerts()) == (True, FIRST_ALERT)
+
+
+@pytest.mark.parametrize("compute_shape", [lambda x: max(x, 0), lambda x: x > 0.5], ids=["linear", "step"])
+def test_slightly_smaller_gain_during_the_diagnosis_leaves_a_safe_limit_complete(plant, compute_shape):
+    plant.effects["first"] = lambda load: 60 * compute_shape(load)
+    plant.loops["sender"]["parameters"]["fan"] = build_parameter()
+
+    @plant.run_script
+    async def run_test():
+        await plant.run_sweep()
+        plant.effects["first"] = lambda load: 51 * compute_shape(load)
         await plant.run_diagnosis()
         limit = await plant.get_limit()
-        assert limit.high < 0.1 or not limit.is_complete
+        assert (limit.is_complete, limit.is_outdated) == (True, False)
+        assert 60 * compute_shape(limit.high) < 2.5
+
+
+def test_small_interaction_leaves_the_limits_complete(plant):
+    plant.loops["sender"]["parameters"]["fan"] = build_parameter()
+    plant.effects["first"] = lambda load: max(load - 0.5, 0) * (120 + 18 * max(plant.values.get("fan", 0), 0))
+
+    @plant.run_script
+    async def run_test():
+        await plant.run_sweep()
+        await plant.run_diagnosis()
+        limit = await plant.get_limit()
+        assert (limit.is_complete, limit.is_outdated) == (True, False)
+
+
+@pytest.mark.parametrize("dead_zone", [0.3, 0.875])
+def test_actuator_that_stops_short_on_the_other_side_leaves_the_limit_complete(plant, dead_zone):
+    plant.effects["first"] = lambda load: 100 * max(load - dead_zone, 0) / (1 - dead_zone)
+    plant.has_readback, plant.min_load = True, -0.9
+
+    @plant.run_script
+    async def run_test():
+        await plant.run_sweep()
+        assert (await plant.get_pair("first")).verdict.amplitude < 1
+        await plant.run_diagnosis()
+        limit = await plant.get_limit()
+        assert (limit.incomplete_receivers, limit.is_outdated) == ({}, False)

@@ -30,6 +30,7 @@ from vantra.diagnosis.directions import MAX_LEVEL, Direction, find_level, scale_
 from vantra.diagnosis.error_codes import remove_error_codes
 from vantra.diagnosis.limits import (
     CHECK_STANDARD_ERRORS,
+    MIN_EXCESS_FRACTION,
     Limit,
     compute_allowance,
     exceeds_tolerance,
@@ -57,7 +58,7 @@ SLOW_SEARCH_TRIALS = (4, 12, 40)
 # Of the spread at a push, for the weight of its readings. Too much weight costs more than too little.
 SPREAD_QUANTILE = 0.9
 # Of a joint probe's harm. It is below the fraction from which a result is inconclusive.
-UNEXPLAINED_FRACTION = 0.2
+UNEXPLAINED_FRACTION = MIN_EXCESS_FRACTION / 2
 
 
 class PushRequest(NamedTuple):
@@ -328,12 +329,14 @@ class Assessment:
 
         Only that tells an interaction from a harm that has become weaker since the sweep.
         """
-        level, pushes = round(MAX_LEVEL * target.verdict_amplitude), []
+        level, pushes = self._find_verdict_level(target), []
         for effect in target.effects if level <= self.max_level else ():
             expected, measured = compute_harm(
                 target.goal, np.array([effect.effect, self._predict_effect(target, effect, level)])
             ).clip(0)
-            margin = max(UNEXPLAINED_FRACTION * expected, effect.effect_error, target.summary.min_effect)
+            # A result is inconclusive only beyond 4 of these errors, combined with those of its curves.
+            error = CHECK_STANDARD_ERRORS * effect.effect_error
+            margin = max(UNEXPLAINED_FRACTION * expected, error, target.summary.min_effect)
             if len(probe := self.case.probes[effect.probe_index]) > 1 and expected - measured > margin:
                 pushes.append(scale_direction(probe, level))
         self._request_missing(pushes, CHECK_PULSE_COUNTS[0], [target], is_joint=True)
@@ -344,16 +347,21 @@ class Assessment:
         recordings = self._select_recordings(target, True)
         return estimate_effects(self._spread_targets[target], recordings, self.lags[target])
 
+    def _find_verdict_level(self, target: Target) -> int:
+        """A verdict has the amplitude of its shortest side, although the actuator may reach the others."""
+        level = round(MAX_LEVEL * target.verdict_amplitude)
+        return max(level, self.max_level) if level + 1 >= min(self.max_levels.values()) else level
+
     def _predict_effect(self, target: Target, effect: Effect, level: int) -> float:
         """Return the sum of the single parameters' curves under the probe of `effect`."""
         sides = split_sides(self.case.probes[effect.probe_index])
         return target.tolerance * float(
-            sum(np.median(self.curves[target][x].samples[:, level]) for x in sides)
+            sum(np.median(self.curves[target][x].samples[:, min(level, self.max_levels[x])]) for x in sides)
         )
 
     def _list_missing_harm(self, target: Target) -> list[Direction]:
         """Return the single pushes of a probe whose harm in the verdict the curves do not reproduce."""
-        level = round(MAX_LEVEL * target.verdict_amplitude)
+        level = self._find_verdict_level(target)
         joint = self.joint_estimates.get(target)
         for effect in target.effects if level <= self.max_level else ():
             sides = split_sides(self.case.probes[effect.probe_index])

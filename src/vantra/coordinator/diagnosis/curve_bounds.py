@@ -13,31 +13,59 @@ from msgspec.structs import replace
 from vantra.coordinator.maps.change_rules import MIN_CHANGE_FRACTION
 from vantra.coordinator.maps.effects import SIGNIFICANT_STANDARD_ERRORS
 from vantra.diagnosis.cases import compute_harm
+from vantra.diagnosis.limits import EXCEEDANCE_PROBABILITIES, MIN_EXCESS_FRACTION
 from vantra.fleet.topology import Topology
 from vantra.protocol.diagnoses import ChannelDiagnosis, DiagnosisRecord
 from vantra.protocol.verdicts import Effect, UndecidedReason, Verdict
 
 # Of a push's distance from neutral. A diagnosis rounds its pushes to levels.
 PUSH_TOLERANCE_FRACTION = 0.02
+MAX_TOLERANCES = max(EXCEEDANCE_PROBABILITIES)  # Of the harm within a limit.
+# Of a curve's rise beyond a limit, in the outer half. A line has twice that, and a curve that saturates less.
+MIN_RISE_FRACTION = 0.25
 
 
 def exceeds_curves(topology: Topology, diagnosis: DiagnosisRecord, verdict: Verdict) -> bool:
     """`verdict` must have the diagnosis's units and neutral values. An incomplete curve claims no bound."""
     if verdict.receiver in diagnosis.incomplete_receivers or verdict.sender not in topology.loops:
         return False
+    # A verdict has the amplitude of its shortest side, although the actuator may reach the other extremes.
+    if diagnosis.amplitude > verdict.amplitude and not has_lower_amplitude(diagnosis, verdict):
+        verdict = replace(verdict, amplitude=diagnosis.amplitude)
     for channel in (x for x in diagnosis.channels if x.receiver == verdict.receiver):
         for effect, push in _list_pushes(topology, verdict, channel):
             sides = (side for curve in channel.curves if curve.parameter in push for side in curve.sides)
             error = math.hypot(effect.effect_error, *(side.largest_effect_error or 0.0 for side in sides))
-            margin = max(
-                MIN_CHANGE_FRACTION * abs(effect.effect),
-                SIGNIFICANT_STANDARD_ERRORS * error,
-                channel.min_effect,
-            )
             values = {name: value for name, (_, value) in push.items()}
-            if _compute_excess(channel, effect.effect, values) - _find_interaction(channel, push) > margin:
+            interaction, interaction_error = _find_interaction(channel, push)
+            excess = _compute_excess(channel, effect.effect, values) - interaction
+            if excess <= max(SIGNIFICANT_STANDARD_ERRORS * error, channel.min_effect):
+                continue
+            if excess > MIN_CHANGE_FRACTION * abs(effect.effect):
+                return True
+            if verdict.amplitude < 1:  # An actuator may have rounded the push to a larger one.
+                continue
+            margin = max(
+                MIN_EXCESS_FRACTION * abs(effect.effect),
+                SIGNIFICANT_STANDARD_ERRORS * math.hypot(error, interaction_error),
+            )
+            if excess > margin and _may_start_within_limits(diagnosis, channel, push, excess):
                 return True
     return False
+
+
+def has_lower_amplitude(diagnosis: DiagnosisRecord, verdict: Verdict) -> bool:
+    """Return whether `verdict` has pushes shorter than the furthest on each side in `diagnosis`."""
+    limits, amplitudes = {x.parameter: x for x in diagnosis.limits}, [diagnosis.amplitude]
+    for curve in (x for channel in diagnosis.channels for x in channel.curves):
+        limit = limits[curve.parameter]
+        ends = (curve.values[0], limit.configured_low), (curve.values[-1], limit.configured_high)
+        amplitudes += (
+            (end - limit.neutral) / (extreme - limit.neutral)
+            for end, extreme in ends
+            if limit.neutral not in (end, extreme)
+        )
+    return verdict.amplitude < min(amplitudes) - PUSH_TOLERANCE_FRACTION
 
 
 def mark_understated_receivers(topology: Topology, diagnosis: DiagnosisRecord) -> DiagnosisRecord:
@@ -77,15 +105,53 @@ def _list_pushes(
     return pushes
 
 
-def _find_interaction(channel: ChannelDiagnosis, push: Mapping[str, tuple[float, float]]) -> float:
-    """Return the largest harm beyond the single parameters' curves in a joint check within `push`."""
+def _may_start_within_limits(
+    diagnosis: DiagnosisRecord,
+    channel: ChannelDiagnosis,
+    push: Mapping[str, tuple[float, float]],
+    excess: float,
+) -> bool:
+    """Return whether a harm that starts nearer to neutral explains `excess`, and makes a limit unsafe.
 
-    def is_within(name: str, value: float) -> bool:
-        neutral, end = push.get(name, (value, value))
-        return end != neutral and 0 <= (value - neutral) / (end - neutral) <= 1 + PUSH_TOLERANCE_FRACTION
+    A slightly larger gain leaves the limits safe. But a threshold that moves, as the spare capacity does
+    with the time of day, adds as much harm at a limit as at the end of a rising curve.
+    """
+    limits, max_harm = {x.parameter: x for x in diagnosis.limits}, MAX_TOLERANCES * channel.tolerance
+    for curve in (x for x in channel.curves if x.parameter in push):
+        (neutral, end), limit = push[curve.parameter], limits[curve.parameter]
+        allowed = float(np.clip(end, limit.low, limit.high))
+        if end == neutral or not (_is_within(neutral, curve.values[-(end > neutral)], end)):
+            continue  # The diagnosis has not measured this push.
+        effects = np.interp([allowed, (allowed + end) / 2, end], curve.values, curve.effects)
+        allowed_harm, middle_harm, end_harm = compute_harm(channel.goal, effects).tolist()
+        is_rising = end_harm - middle_harm >= MIN_RISE_FRACTION * (end_harm - allowed_harm)
+        is_rising &= end_harm > channel.min_effect
+        # At the earliest, the harm is proportional to the distance from neutral.
+        proportional_harm = (end_harm + excess) * (allowed - neutral) / (end - neutral)
+        if is_rising and min(allowed_harm + excess, proportional_harm) > max_harm:
+            return True
+    return False
 
-    checks = (x for x in channel.joint_checks if all(is_within(*item) for item in x.values.items()))
-    return max((_compute_excess(channel, x.effect, x.values) for x in checks), default=0.0)
+
+def _is_within(neutral: float, end: float, value: float) -> bool:
+    return end != neutral and 0 <= (value - neutral) / (end - neutral) <= 1 + PUSH_TOLERANCE_FRACTION
+
+
+def _find_interaction(
+    channel: ChannelDiagnosis, push: Mapping[str, tuple[float, float]]
+) -> tuple[float, float]:
+    """Return the largest harm beyond the single parameters' curves in a joint check within `push`.
+
+    The second result is its standard error.
+    """
+    checks = (
+        check
+        for check in channel.joint_checks
+        if all(name in push and _is_within(*push[name], x) for name, x in check.values.items())
+    )
+    return max(
+        ((_compute_excess(channel, x.effect, x.values), x.effect_error) for x in checks), default=(0.0, 0.0)
+    )
 
 
 def _compute_excess(channel: ChannelDiagnosis, effect: float, values: Mapping[str, float]) -> float:

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from vantra.coordinator.diagnosis.curve_bounds import has_lower_amplitude
 from vantra.coordinator.diagnosis.selection import Couplings
 from vantra.coordinator.diagnosis.succession import list_protected_verdicts
 from vantra.coordinator.diagnosis.validity import is_outdated, may_harm
@@ -87,7 +88,7 @@ async def load_incomplete_receivers(
             elif may_be_outdated or status is PairStatus.UNCOUPLED_AT_REDUCED_AMPLITUDE:
                 unverified_pairs.append((sender, receiver))
     for x in (*verdicts, *(await snapshot.load_clearances(unverified_pairs)).values()):
-        if x.is_provisional or record.is_verdict_outdated(x) or x.amplitude < diagnoses[x.sender].amplitude:
+        if x.is_provisional or record.is_verdict_outdated(x) or has_lower_amplitude(diagnoses[x.sender], x):
             reasons[x.sender][x.receiver] = UNDECIDED_REASON
     return reasons
 
