@@ -1,24 +1,25 @@
-# Timeouts that outlast their cause can be cleared on a channel that has some at neutral
-
-Status: open
+# Timeouts that outlasted their cause were cleared on a channel that has some at neutral
 
 **Found by** an independent test of verdicts (1 of 8 pairs on real processes). 5% of the readings time out at neutral, and 65% until 45 trials after the sender was above 0.3, which its trials reach.
-In simulation, 2 of 30 pairs were cleared within 14 rounds, with bounds of 0.9 and 1.4 for an effect of 2,940, and a `release_seconds` of 61 trials. The others were still open. Earlier commits were not run.
 It is the rest of [lasting_timeouts_misreported](bug-lasting_timeouts_misreported.md).
 
-**Cause**, traced in one seed. `has_more_values` compares the washout's second half with at most 7 readings of the pulse. That reference has the usual timeouts, and the end of the release,
-so only 1 of the probe's 3 looks counted as a response, and `_has_response` needs half. The comparison with the rest of the hold found the change in all 3 washouts,
-but `changed_count` does not mask a probe that has a look.
+**Cause.** Each washout was judged alone, by its second half against at most 7 readings of the pulse. That reference has the usual timeouts and the end of the release,
+so most looks showed no response, and some washouts passed for steady.
 
-**Tried, not applied.**
+**Fix.** `score_releases` pools the counts of all holds, for each release up to the washout's length. It compares a constant rate, one that is high after the sender's trials,
+and one that is high after the probe's pulses too. While the last is possible, no washout is steady and the probe stays masked. From three washouts on, that score also makes the probe a suspect, and starts its shape search.
 
-| 30 seeds, 14 rounds | cleared |
-| --- | --- |
-| Unchanged | 2 |
-| The reference is the washout's last 10 readings, as `release_seconds` assumes | 8 |
-| A probe stays masked after two changed washouts and no steady one | 2 |
-| A probe stays masked after two changed washouts, unless the steady ones are more | 1 |
+| rate at neutral and pushed, release | before: cleared, coupled | after: cleared, coupled |
+| --- | --- | --- |
+| 5% and 65%, 45 trials; 10 seeds | 2, 8 | 0, 10 |
+| 10% and 50%, 55 trials; 5 seeds | 5, 0 | 0, 0 |
 
-The last gain is within chance, and that rule may keep uncoupled pairs on a drifting channel open, which was not measured. A test that pools the counts of all of a probe's washouts was not built.
+**Cost.** Uncoupled fleets with constant rates of 5% and 20%, or with bursts of 50%, held exactly as long as before (5 seeds each). If the receiver's own trials keep timeouts frequent,
+three loops held for 54 hours instead of 45 in 60 rounds, and as many pairs were open.
 
-**Test.** `test_late_release_of_timeouts_is_not_ruled_out_on_a_channel_with_timeouts_at_neutral` in `tests/detection/test_open_releases.py`.
+**Left.** In the second row, the pair stays open, mostly as a suspect. A hold of the default cap has no room for a train after such a washout.
+
+**What failed.** The washout's last 10 readings as the reference cleared 8 of 30 seeds, against 2. Masking a probe after two changed washouts cleared 1 or 2.
+The pooled score at the looks alone cleared 1 of 5, through a steady washout.
+
+**Test.** `test_late_release_of_timeouts_is_not_cleared_on_a_channel_with_timeouts_at_neutral` in `tests/detection/test_value_rates.py`.

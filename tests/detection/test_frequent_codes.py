@@ -12,6 +12,7 @@ from tests.detection.sweeps import MODEL, StrictSweep, build_coupling, build_sce
 from vantra.detection.evidence import decode_evidence
 from vantra.detection.inference.raw_scale import compute_min_scale
 from vantra.detection.ledger import Ledger
+from vantra.detection.signal.coarse_codes import find_coarse_codes
 from vantra.detection.signal.error_codes import HoldValues
 from vantra.detection.signal.frequent_values import find_frequent_values
 
@@ -75,7 +76,6 @@ def test_saturation_during_pulses_is_no_error_code():
     assert not find_frequent_values([(x, is_neutral) for x in holds])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="codes_on_coarse_sensor")
 def test_frequent_code_leaves_the_noise_unit_of_a_coarse_sensor():
     sweep, rng = build_sweep(replace(MODEL, quantum=7.0)), random.Random(0)
     for _ in range(4):
@@ -85,3 +85,27 @@ def test_frequent_code_leaves_the_noise_unit_of_a_coarse_sensor():
             readings[:] = [-1.0 if rng.random() < 0.4 else x for x in readings]
         sweep.analyze_holds(results)
         assert max(decode_evidence(x).channels[0].noise.unit for x in sweep.states.values()) < 7
+
+
+def build_coarse_hold(rng):
+    """Return the readings of a sensor with a quantum of 7, and the other arguments of `find_coarse_codes`."""
+    phases = np.arange(140) // 20
+    levels = np.array([100, 400, 100, -200, 100, 114, 100])[phases]
+    return 7 * np.rint(rng.normal(levels) / 7), phases % 2 == 0, phases
+
+
+@pytest.mark.parametrize("codes", [[-1.0], [-7.0], [-1.0, 0.0], [-1.0, 65535.0]], ids=str)
+def test_codes_of_a_coarse_sensor_are_found_on_and_off_its_lattice(codes):
+    rng = np.random.default_rng(0)
+    for _ in range(20):
+        values, is_neutral, phases = build_coarse_hold(rng)
+        values = np.where(rng.random(len(values)) < 0.5, rng.choice(codes, len(values)), values)
+        assert find_coarse_codes(values, is_neutral, phases) == codes
+
+
+@pytest.mark.parametrize("load", [7, 105, 301])
+def test_intermittent_load_on_a_coarse_sensor_is_no_error_code(load):
+    rng = np.random.default_rng(0)
+    for _ in range(50):
+        values, is_neutral, phases = build_coarse_hold(rng)
+        assert not find_coarse_codes(values + load * (rng.random(len(values)) < 0.4), is_neutral, phases)

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.detection.response_plant import TRIAL_SECONDS, Response, ResponseSweep, find_effect
+from tests.detection.response_plant import Response, ResponseSweep, find_effect
 
 WITHIN_TRIALS = {"knee": 0.3, "saturation": 0.3}
 
@@ -21,15 +21,6 @@ def test_late_release_is_listed_beside_an_immediate_effect_of_the_other_probe():
     for seed in range(3):
         verdict = ResponseSweep("ab", responses, seed).run_to_deadline()["ab"]
         assert verdict.is_provisional or find_effect(verdict, 0), (seed, verdict)
-
-
-@pytest.mark.xfail(strict=True, reason="lasting_timeouts_cleared_beside_usual_ones")
-def test_late_release_of_timeouts_is_not_ruled_out_on_a_channel_with_timeouts_at_neutral():
-    response = Response("ab", outlier_rate=0.6, release=45, **WITHIN_TRIALS)
-    for seed in range(10):
-        verdict = ResponseSweep("ab", [response], seed, timeout_rate=0.05).run_rounds(14).get(("a", "b"))
-        if verdict and not verdict.coupled:
-            assert verdict.bounds[0].release_seconds < response.release * TRIAL_SECONDS, (seed, verdict)
 
 
 @pytest.mark.xfail(strict=True, reason="delayed_first_timeouts_cleared")

@@ -7,6 +7,7 @@ import pytest
 
 from tests.detection.response_plant import TIMEOUT_VALUE, Response, ResponseSweep, find_effect
 from tests.detection.test_error_codes import learn_values
+from vantra.detection.inference.value_rates import RateModel
 
 
 @pytest.mark.parametrize(
@@ -38,6 +39,29 @@ def test_late_release_of_timeouts_is_sized_within_two_errors():
         effect = find_effect(verdict, 0)
         deviations.append((effect.effect - 0.6 * (TIMEOUT_VALUE - 100)) / effect.effect_error)
     assert sum(abs(x) > 2 for x in deviations) <= 1, deviations
+
+
+@pytest.mark.parametrize(
+    ("response", "timeout_rate", "seed_count"),
+    [
+        (Response("ab", outlier_rate=0.6, release=45, knee=0.3, saturation=0.3), 0.05, 10),
+        (Response("ab", outlier_rate=0.4, release=55, knee=0.3, saturation=0.3, side=-1), 0.1, 4),
+    ],
+)
+def test_late_release_of_timeouts_is_not_cleared_on_a_channel_with_timeouts_at_neutral(
+    response, timeout_rate, seed_count
+):
+    for seed in range(seed_count):
+        verdict = (
+            ResponseSweep("ab", [response], seed, timeout_rate=timeout_rate).run_rounds(14).get(("a", "b"))
+        )
+        assert not verdict or verdict.coupled, (seed, verdict)
+
+
+def test_rate_model_without_usable_readings_prefers_no_shape():
+    model = RateModel.__new__(RateModel)
+    model._is_isolated, model._is_other = np.ones(3), np.ones(3, bool)
+    assert model._score_responses(np.empty((0, 2))).tolist() == [0.0, 0.0]
 
 
 @pytest.mark.parametrize("timeout_rate", [0.02, 0.2])

@@ -114,7 +114,7 @@ def measure_coincidences(channel: ChannelState, fits: Sequence[SegmentFit], test
         min_count = math.log(1 - channel.settings.detection_probability, 1 - events.READING_PROBABILITY)
         is_rate_open = counts[channel.find_tests(tests)[0]] < min_count
     if channel.model.sensor.isolated_values:
-        rate_scores, _, smallest_scores = np.transpose(measure_rate_changes(channel, list(positions)))
+        rate_scores, _, smallest_scores, _ = np.transpose(measure_rate_changes(channel, list(positions)))
         scores = np.maximum(scores, rate_scores)
         is_rate_open |= smallest_scores > math.log(1 - channel.settings.detection_probability)
     return Coincidences(scores, residual_scores, is_rate_open, changes)

@@ -12,8 +12,9 @@ from vantra.detection.channel import ChannelState
 from vantra.detection.evidence import EXPLORER_DTYPE, MIN_READING_COUNT, PULSE_DTYPE, Segment
 from vantra.detection.inference.phases import CompletedPush
 from vantra.detection.signal import error_codes, events
+from vantra.detection.signal.coarse_codes import find_coarse_codes
 from vantra.detection.signal.error_codes import Causes, HoldValues
-from vantra.detection.signal.event_rates import RateChange, RateScorer
+from vantra.detection.signal.event_rates import RateChange, RateScorer, score_releases
 from vantra.detection.signal.frequent_values import find_frequent_values
 from vantra.detection.signal.probe_shape import compute_shape_responses
 from vantra.detection.signal.responses import MAX_EXCESS_DELAY_TRIALS, MAX_LONG_DELAY_TRIALS
@@ -188,6 +189,15 @@ def measure_rate_changes(channel: ChannelState, keys: Sequence[tuple[int, int]])
     return [max(x)._replace(smallest_change_score=x[-1].smallest_change_score) for x in changes]
 
 
+def is_rate_release_possible(channel: ChannelState, key: tuple[int, int], max_release: float) -> bool:
+    """Return whether the probe `key` may keep isolated values frequent, for up to `max_release` seconds."""
+    for values in _list_value_sets(list(channel.model.sensor.isolated_values)):
+        history = [_drop_other_responses(channel, x, key) for x in _list_occurrences(channel, values)]
+        if score_releases(history, *key, max_release).is_probe_possible:
+            return True
+    return False
+
+
 def _is_caused(channel: ChannelState, codes: Sequence[float]) -> bool:
     scorer = _build_rate_scorer(channel, _list_occurrences(channel, codes))
     keys = channel.tests[["sender", "probe"]].tolist()
@@ -211,13 +221,16 @@ def _mark_neutral_times(times: FloatArray, starts: FloatArray, ends: FloatArray)
     return np.asarray(np.sort(starts).searchsorted(times) == np.sort(ends).searchsorted(times))
 
 
-def _learn_frequent_values(channel: ChannelState, values: FloatArray, is_neutral: NDArray[np.bool_]) -> None:
+def _learn_frequent_values(
+    channel: ChannelState, values: FloatArray, is_neutral: NDArray[np.bool_], phases: NDArray[np.intp]
+) -> None:
     sensor, holds = channel.model.sensor, [(HoldValues(values), is_neutral)]
     for segment in channel.model.segments:
         pulses, times = np.frombuffer(segment.pulses, PULSE_DTYPE), segment.get_readings()[0]
         holds.append((_load_values(segment), _mark_neutral_times(times, pulses["start"], pulses["end"])))
-    known = sensor.isolated_values
-    for value, is_code in find_frequent_values(holds).items():
+    known, is_unknown = sensor.isolated_values, ~np.isin(values, sensor.list_error_codes())
+    coarse_codes = find_coarse_codes(values[is_unknown], is_neutral[is_unknown], phases[is_unknown])
+    for value, is_code in find_frequent_values(holds, coarse_codes).items():
         known[value] = max(known.get(value, 0), MIN_SPONTANEOUS_COUNT * is_code)
 
 
@@ -270,7 +283,7 @@ def ingest_exact_values(
     is_neutral = _mark_neutral_times(times, starts, ends)
     if not values.all():
         error_codes.update_off_state(sensor, values, is_neutral)
-    _learn_frequent_values(channel, values, is_neutral)
+    _learn_frequent_values(channel, values, is_neutral, np.sort([*starts, *ends]).searchsorted(times))
     error_codes.update_isolated_values(
         sensor, values, map(_load_values, channel.model.segments), describe_causes
     )

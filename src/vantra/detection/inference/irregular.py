@@ -281,9 +281,9 @@ class ProbeAnalysis:
             return Irregularity(None, mean, None, False, self.look_count, self.pushed_count, is_chance=True)
         search = ShapeSearch(model.compute_costs, channel.trial_seconds)
         # Few readings tell little of a shape, so each more general one must fit clearly better.
-        shape, cost = search.select_shape([(0.0, change.delay) * 2])
-        symmetric = search.search_symmetric(shape)
-        if symmetric[1] + MIN_SHAPE_GAIN < cost:
+        shape, cost = search.select_shape([(0.0, change.delay, 0.0, change.delay + change.release)])
+        symmetric = search.search_symmetric(np.tile(shape[:2], 2))
+        if symmetric[1] + MIN_SHAPE_GAIN < cost and not change.release:
             shape, cost = symmetric
         asymmetric = search.search_asymmetric(shape, symmetric[0], channel.max_hold_seconds)
         shape = asymmetric[0] if asymmetric[1] + 2 * MIN_SHAPE_GAIN < cost else shape

@@ -78,6 +78,8 @@ class RateModel:
         return np.asarray(np.minimum(*map(self._score_responses, (responses, responses + remainders))))
 
     def _score_responses(self, responses: FloatArray) -> FloatArray:
+        if not len(responses):  # Another response may be on at every reading.
+            return np.zeros(responses.shape[1])
         marks, centered = self._is_isolated[~self._is_other], responses - responses.mean(axis=0)
         slopes = marks @ centered / ((centered**2).sum(axis=0) + 1e-9)
         rates = (marks.mean() + slopes * centered).clip(MIN_RATE, 1 - MIN_RATE)

@@ -6,7 +6,7 @@ Long holds supply most washouts at no cost. A pair without one requests it when 
 """
 
 import math
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
 import numpy as np
 from numpy.typing import NDArray
@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from vantra.detection.channel import CERTAIN_SCORE, ChannelState
 from vantra.detection.evidence import PairEvidence, Washout, WashoutLooks
 from vantra.detection.inference.clearing import MIN_DEFICIT_FRACTION
+from vantra.detection.inference.exact_values import is_rate_release_possible
 from vantra.detection.inference.hold_residuals import (
     MIN_CALM_FRACTION,
     RISE_COUNT,
@@ -127,6 +128,13 @@ def _update_calm_scale(ledger: Ledger, index: int) -> bool:
     return bool(scales) != was_known
 
 
+def _may_keep_values(channel: ChannelState, sender: int, probes: Iterable[int], seconds: float) -> bool:
+    """Return whether a full probe may keep isolated values frequent during a washout of `seconds`."""
+    max_release = max(seconds - SETTLED_COUNT * channel.period_seconds, 0.0)
+    keys = ((sender, x) for x in probes if channel.get_probe_factor(sender, x) == 1)
+    return any(is_rate_release_possible(channel, key, max_release) for key in keys)
+
+
 def _record_looks(
     channel: ChannelState,
     residuals: HoldResiduals,
@@ -162,6 +170,7 @@ def _record_looks(
                 release_seconds = residuals.find_last_change(float(starts[0])) - start
                 washout.release_seconds = max(washout.release_seconds, release_seconds)
             looks.calm_scales += [scale] * has_returned
+            looks.is_rate_release_possible = _may_keep_values(channel, sender, [probe], rise - start)
 
 
 def record_washouts(
@@ -197,7 +206,12 @@ def record_washouts(
         spans = [(x, y) for x, y in zip(bounds[::2], bounds[1::2], strict=True) if y - x >= seconds]
         if spans and (scale := residuals.get_scale(spans[0][1])) < math.inf:
             weight = 1.0 if sender in measured else UNREPORTED_WEIGHT
-            if residuals.is_steady(scale) and not residuals.has_more_values(spans[0], is_at_pulse=False):
+            probes = channel.tests["probe"][channel.tests["sender"] == sender].tolist()
+            if (
+                residuals.is_steady(scale)
+                and not residuals.has_more_values(spans[0], is_at_pulse=False)
+                and not _may_keep_values(channel, sender, probes, spans[0][1] - spans[0][0])
+            ):
                 washout.steady_count += weight
                 washout.steady_seconds = min(washout.steady_seconds, spans[0][1] - spans[0][0])
                 washout.unseen_seconds = min(washout.unseen_seconds, float(times[0] - start))
@@ -209,7 +223,9 @@ def record_washouts(
 def _has_response(washout: Washout, looks: WashoutLooks) -> bool:
     """Return whether half of the pulses after a washout show a response; all, if chance often does."""
     is_common = RISE_COUNT * (washout.onset_count + washout.shift_count) > MAX_CHANCE * washout.reading_count
-    return (1 if is_common else 2) * looks.response_count >= max(looks.count, 1)
+    return looks.is_rate_release_possible or (1 if is_common else 2) * looks.response_count >= max(
+        looks.count, 1
+    )
 
 
 def _has_any_response(washout: Washout) -> bool:

@@ -70,10 +70,12 @@ def _compute_share(is_marked: NDArray[np.bool_], is_neutral: NDArray[np.bool_]) 
     return min(float(x.mean()) for x in (is_marked, is_marked[is_neutral]) if len(x))
 
 
-def find_frequent_values(holds: Sequence[tuple[HoldValues, NDArray[np.bool_]]]) -> dict[float, bool]:
+def find_frequent_values(
+    holds: Sequence[tuple[HoldValues, NDArray[np.bool_]]], known_values: Sequence[float] = ()
+) -> dict[float, bool]:
     """Return the exact values that are frequent in a hold, and whether each is an error code.
 
-    Each hold has marks of its readings outside pulses.
+    Each hold has marks of its readings outside pulses. `known_values` are exact although no hold shows noise.
     """
     frequent, list_exact_values = dict[float, bool](), functools.cache(lambda: _list_exact_values(holds))
     for hold, is_neutral in holds:
@@ -81,7 +83,7 @@ def find_frequent_values(holds: Sequence[tuple[HoldValues, NDArray[np.bool_]]]) 
         if counts.max(initial=0) < MIN_REPEAT_COUNT:
             continue
         # A single run is a stuck sensor, or a trip that lasts.
-        exact_values = np.intersect1d(distinct, list_exact_values()).tolist()
+        exact_values = np.intersect1d(distinct, [*list_exact_values(), *known_values]).tolist()
         found = [x for x in exact_values if len(list_runs(hold.values == x)) > 1]
         is_found = np.isin(hold.values, found)
         if (share := _compute_share(is_found, is_neutral)) > MIN_SHARE:

@@ -78,7 +78,7 @@ class Sensor(msgspec.Struct, array_like=True):
         return bool(self.is_rounded and self.dither < _DITHERS[-1])
 
 
-def _find_lattice(gaps: FloatArray) -> float:
+def find_lattice(gaps: FloatArray) -> float:
     """Return the largest number of which all `gaps` are multiples, or 0."""
     multiples = gaps / gaps.min()
     if np.abs(multiples - np.rint(multiples)).max() < 0.05:  # Readings may be rounded for display.
@@ -127,8 +127,8 @@ def update_resolution(sensor: Sensor, values: FloatArray) -> None:
     if len(gaps) < 1 or len(gaps) + 3 > len(values):
         return
     if len(gaps) + 3 <= len(operating) and (len(gaps) > 3 * sensor.is_continuous or sensor.quantum):
-        quantum = sensor.quantum and _find_lattice(np.append(gaps, sensor.quantum))
-        sensor.quantum = quantum or _find_lattice(gaps)
+        quantum = sensor.quantum and find_lattice(np.append(gaps, sensor.quantum))
+        sensor.quantum = quantum or find_lattice(gaps)
         sensor.is_continuous |= not sensor.quantum and len(gaps) > 3
     if sensor.quantum:
         earlier = values[:-BLOCK_LENGTH]
