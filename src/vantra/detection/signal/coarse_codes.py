@@ -15,7 +15,12 @@ from vantra.experiment.lag import FloatArray
 MIN_LATTICE_COUNT = 4  # Distinct values. Fewer often share a multiple of the quantum.
 MIN_LATTICE_OFFSET = 0.1  # In quanta. It is twice the error of readings that are rounded for display.
 MIN_INTERRUPTION_COUNT = 2  # A single one may be a spike of the pushed level.
+NOISE_QUANTA = 1.5  # Noise reaches the adjacent steps.
 MAX_LEVEL_CHANGE = 0.25  # Of the distance to a code. Readings that differ by less are at one level.
+
+
+def _list_adjacent_values(values: FloatArray, value: float) -> FloatArray:
+    return np.append(values[1:][values[:-1] == value], values[:-1][values[1:] == value])
 
 
 def _count_interruptions(
@@ -47,11 +52,13 @@ def _are_codes(
     quantum = find_lattice(np.diff(distinct))
     if not quantum or np.abs(codes - level).min() < MIN_GAP * quantum:
         return False
+    adjacent = _list_adjacent_values(values, level)
     for code in codes.tolist():
-        adjacent = np.append(values[1:][values[:-1] == code], values[:-1][values[1:] == code])
-        # A load also lifts the pushed levels, to other values, and has the noise of the sensor.
-        has_noise = (np.abs(adjacent[~np.isin(adjacent, codes)] - code) < 2 * quantum).any()
-        if has_noise or np.count_nonzero(adjacent == level) < MIN_REPEAT_COUNT:
+        # An intermittent load has the noise of the sensor, and lifts each pushed level to another value.
+        nearby = np.setdiff1d(np.append(adjacent, _list_adjacent_values(values, code)), codes)
+        if (np.abs(nearby - code) < NOISE_QUANTA * quantum).any() or (
+            adjacent == code
+        ).sum() < MIN_REPEAT_COUNT:
             return False
     multiples = (codes - distinct[0]) / quantum
     is_off_lattice = np.abs(multiples - np.rint(multiples)) > MIN_LATTICE_OFFSET
@@ -61,7 +68,7 @@ def _are_codes(
     if len(distinct) >= MIN_LATTICE_COUNT and has_noise and is_off_lattice.any():
         return True
     # Noise can reach a value that lies between the neutral level and the pushed one from both of them.
-    is_pushed = ~np.isin(values, values[is_neutral])
+    is_pushed = ~np.isin(values, values[is_neutral]) & (np.abs(values - level) > NOISE_QUANTA * quantum)
     is_beyond = ((values - codes[:, None]) / (level - codes[:, None]) > 1 - MAX_LEVEL_CHANGE).any(axis=0)
     count = _count_interruptions(values, is_code, is_pushed & is_beyond, phases)
     return count >= MIN_INTERRUPTION_COUNT and not _count_interruptions(
