@@ -8,7 +8,7 @@ from tests.coordinator.sweep_harness import DAY, HOUR, SweepHarness, build_loop
 from vantra.fleet.topology import Topology
 from vantra.planning.sweeps.review import build_sweep_plan
 from vantra.protocol.diagnoses import DiagnosisRequest
-from vantra.protocol.sweeps import SweepState
+from vantra.protocol.sweeps import PairScope, SweepState
 from vantra.simulation.dry_run import estimate_sweep
 from vantra.simulation.virtual.runner import start_diagnosis
 from vantra.store.interface import Put
@@ -67,6 +67,44 @@ def test_sweep_continues_after_the_damage(prefixes):
         await corrupt_records(harness, *prefixes)
         await harness.finish_sweep(sweep, 2 * DAY)
         await harness.assert_complete_map()
+
+
+@pytest.mark.parametrize(
+    "prefixes",
+    [["receiver/", "demand/"], ["receiver/", "status/"], ["receiver/", "demand/", "status/"], ["verdicts/"]],
+    ids="".join,
+)
+def test_sweep_measures_the_pairs_that_the_damage_has_dropped(prefixes):
+    harness = SweepHarness()
+
+    @harness.run_script
+    async def run_test():
+        sweep = await harness.start_sweep()
+        while all(x.coupled for x in (await harness.read_verdicts()).values()):
+            await asyncio.sleep(10)
+        await harness.call_service("sweeps.pause_sweep")
+        await corrupt_records(harness, *prefixes)
+        await harness.call_service("sweeps.resume_sweep")
+        progress = (await harness.finish_sweep(sweep, 2 * DAY)).progress
+        assert (progress.pair_count, progress.coupled_count, progress.uncoupled_count) == (6, 1, 5)
+        await harness.assert_complete_map()
+
+
+def test_retest_continues_although_its_receiver_has_lost_the_sweep_id():
+    harness = SweepHarness()
+
+    @harness.run_script
+    async def run_test():
+        await harness.finish_sweep()
+        await harness.wait_for_retests(harness.event_loop.now + DAY)
+        sweep = await harness.call_service("sweeps.retest_pairs", PairScope(pairs=(("a", "b"),)))
+        await asyncio.sleep(10)
+        await corrupt_records(harness, "receiver/", "demand/")
+        progress = (await harness.finish_sweep(sweep, DAY)).progress
+        assert (progress.pair_count, progress.coupled_count) == (1, 1)
+        assert [name for name, x in (await harness.read_verdicts()).items() if x.sweep_id == sweep.id] == [
+            "ab"
+        ]
 
 
 def test_sweep_with_corrupt_cost_progress_and_limits_ends_without_a_push():

@@ -25,6 +25,7 @@ from vantra.coordinator.sweeps.context import (
 )
 from vantra.coordinator.sweeps.exoneration import reopen_exonerated_pairs
 from vantra.coordinator.sweeps.fleet_change import FleetChange
+from vantra.coordinator.sweeps.lost_pairs import LostPairs
 from vantra.coordinator.sweeps.operations import (
     MAX_SCHEDULE_DELAY_SECONDS,
     build_started_control,
@@ -73,6 +74,7 @@ class SweepDriver:
         self._rounds = SweepRounds(self._cluster, self._fence)
         self._diagnosis = self._cluster.create_diagnosis_work(self._rounds.amplitudes.values, self._fence)
         self._absences = LoopAbsences(self._cluster, self._receivers)
+        self._lost_pairs = LostPairs(self._cluster, self._receivers)
         self._cluster.presence.add_listener(self._absences.record_presence)
         self._cluster.presence.add_listener(self._notify_component)
         self._cluster.quarantines.add_listener(self._notify_component)
@@ -244,6 +246,7 @@ class SweepDriver:
             await self._diagnosis.load_senders(sweep, context.fleet.version, sweep.diagnosis)
         work = self._get_work(sweep)
         await work.synchronize_demands()
+        await self._lost_pairs.reopen_detached_receivers(context.fleet.topology, sweep)
         active_rounds = await self._rounds.load_ledger(sweep.id)
         stored = require_commit((await self._cluster.sweeps.repository.load_control_with_progress()).sweep)
         previous = await self._cluster.sweeps.repository.load_cost() if sweep.kind == "full" else None
@@ -260,6 +263,8 @@ class SweepDriver:
         await run_until_first_returns(
             self._run_components(context, publisher, active_rounds), publisher.run()
         )
+        if await self._lost_pairs.reopen_missing_pairs(context.fleet.topology, sweep):
+            return
         if await reopen_exonerated_pairs(
             self._cluster,
             context,

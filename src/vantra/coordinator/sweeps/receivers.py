@@ -104,7 +104,7 @@ class SweepReceivers:
 
     async def rebuild_demands(self, topology: Topology, receiver_ids: Sequence[str]) -> None:
         """Derive the demands from the states again, in the layout of this release and of `topology`."""
-        await self._update_receivers(
+        await self.update_receivers(
             topology,
             receiver_ids,
             lambda x, state: state and open_pairs(topology, x, state, state.sweep_id, ()),
@@ -121,7 +121,7 @@ class SweepReceivers:
             if cap != demand.max_hold_seconds and presence.is_online(loop_id):
                 caps[loop_id] = cap
         if caps and not await may_run_earlier_release(self._cluster.store):
-            await self._update_receivers(
+            await self.update_receivers(
                 topology, list(caps), lambda x, state: state and apply_hold_cap(topology, state, caps[x])
             )
 
@@ -138,7 +138,7 @@ class SweepReceivers:
             remaining_ids = await self._cluster.policy_updates.share_changes(
                 changes, self._mirror.revisions, is_final, now, self._fence
             )
-            await self._update_receivers(
+            await self.update_receivers(
                 topology,
                 remaining_ids,
                 lambda x, state: state and apply_lag_policies(topology, state, changes[x], is_final, now),
@@ -156,7 +156,7 @@ class SweepReceivers:
     async def reopen_pairs(
         self, topology: Topology, sweep: Sweep, senders: Mapping[str, Collection[str]]
     ) -> None:
-        await self._update_receivers(
+        await self.update_receivers(
             topology,
             sorted(senders),
             lambda x, state: open_pairs(topology, x, state, sweep.id, senders[x], sweep.started_at),
@@ -165,7 +165,7 @@ class SweepReceivers:
     async def resume_pairs(
         self, topology: Topology, sweep: Sweep, senders: Mapping[str, Collection[str]]
     ) -> None:
-        await self._update_receivers(
+        await self.update_receivers(
             topology,
             sorted(senders),
             lambda x, state: resume_pairs(topology, x, state, sweep.id, senders[x], sweep.started_at),
@@ -174,13 +174,13 @@ class SweepReceivers:
     async def abandon_pairs(
         self, topology: Topology, reasons: Mapping[str, Mapping[str, UndecidedReason]]
     ) -> None:
-        await self._update_receivers(
+        await self.update_receivers(
             topology, list(reasons), lambda x, state: state and abandon_pairs(topology, state, reasons[x])
         )
 
     async def abandon_all_pairs(self, topology: Topology, reason: UndecidedReason) -> None:
         await self.synchronize_demands()
-        await self._update_receivers(
+        await self.update_receivers(
             topology,
             # A full store loses its open demands; see `full_store`.
             [x for x in topology.loops if x not in self.demands or self.demands[x].open_count],
@@ -218,9 +218,9 @@ class SweepReceivers:
                 return restart_pairs(new, receiver, state, sweep.id, changed, opened, sweep.started_at)
             return state and restart_pairs(new, receiver, state, state.sweep_id, changed, set(), 0.0)
 
-        await self._update_receivers(new, [*changed_pairs, *difference.removed_loops], reconcile_receiver)
+        await self.update_receivers(new, [*changed_pairs, *difference.removed_loops], reconcile_receiver)
 
-    async def _update_receivers(
+    async def update_receivers(
         self, topology: Topology, receiver_ids: Sequence[str], transform: Transform
     ) -> None:
         await self._updater.update_receivers(topology, receiver_ids, transform)
