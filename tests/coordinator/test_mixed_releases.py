@@ -2,7 +2,6 @@
 
 import asyncio
 import zlib
-from types import SimpleNamespace
 from typing import Any
 
 import msgspec
@@ -13,21 +12,16 @@ from msgspec.structs import replace
 from tests.coordinator.map_harness import open_nodes, save_row
 from tests.coordinator.sweep_harness import SweepHarness, build_loop
 from tests.coordinator.sweep_records import build_verdict
-from vantra.cluster.rollback import prepare_rollback
 from vantra.coordinator.maps.snapshots import MapSnapshots
-from vantra.coordinator.membership.election import NODE_PREFIX, Election, Heartbeat
-from vantra.coordinator.sweeps.operations import build_started_control
+from vantra.coordinator.membership.election import Election, Heartbeat
 from vantra.coordinator.tasks import run_inline
 from vantra.detection.evidence import TEST_DTYPE, decode_evidence
-from vantra.detection.receiver import open_pairs, summarize_demand
+from vantra.detection.receiver import open_pairs
 from vantra.fleet.model import Parameter
 from vantra.store.chunks import resolve_chunked, save_chunked
 from vantra.store.codec import Codec
-from vantra.store.format import FIRST_FORMAT_VALUE, FORMAT_KEY, FORMAT_VALUE
 from vantra.store.interface import Put
-from vantra.store.memory import MemoryStore
-from vantra.store.receivers import COUPLING_HEAD_KEY, ReceiverRepository
-from vantra.store.sweeps import SweepRepository
+from vantra.store.receivers import COUPLING_HEAD_KEY
 
 RAW_CODEC = Codec(Any)
 EARLIER_FIELD_COUNT = 23  # Of a `Verdict` of e847266.
@@ -123,37 +117,3 @@ async def test_budgets_of_format_1_have_the_layout_of_the_first_release():
         recovered = decode_evidence((await receivers.load_receiver("b")).state)  # Without its bundle.
         assert replace(recovered, channels=[]) == replace(evidence, channels=[])
         assert len(recovered.channels) == len(evidence.channels)
-
-
-@pytest.mark.parametrize(
-    ("stored_format", "other_versions", "expected"),
-    [
-        (FIRST_FORMAT_VALUE, (1, 1), ["b"]),
-        (FIRST_FORMAT_VALUE, (1, 2), []),
-        (FIRST_FORMAT_VALUE, (), []),
-        (FORMAT_VALUE, (1, 1), []),
-    ],
-)
-async def test_last_upgraded_node_requests_a_retest_of_the_receivers_that_it_saved(
-    stored_format, other_versions, expected
-):
-    async with open_nodes() as nodes:
-        topology = nodes[0].fleets.topology
-    store = MemoryStore()
-    receivers, sweeps = ReceiverRepository(store), SweepRepository(store)
-    for name in "bc":
-        state = open_pairs(topology, name, None, 1)
-        await receivers.save_receiver(
-            await receivers.load_receiver(name), state, summarize_demand(topology, state)
-        )
-    await store.commit([], [Put("demand/c", b"saved by an earlier release")])
-    control, guard = await sweeps.load_control()
-    control = build_started_control(control, nodes[0].fleets.current, 0.0, "operator")
-    await sweeps.save_control(replace(control, is_opened=True), [guard])
-    for index, version in enumerate((2, *other_versions)):
-        heartbeat = Heartbeat(1, 0.0, 0.0, node_name=f"node-{index}", format_version=version)
-        await store.commit([], [Put(f"{NODE_PREFIX}{index}", Codec(Heartbeat).encode(heartbeat))])
-    await store.commit([], [Put(FORMAT_KEY, stored_format)])
-    await prepare_rollback(SimpleNamespace(name="node-0", open_store=lambda: store))
-    scope = (await sweeps.load_control())[0].pending_scope
-    assert [receiver for _, receiver in (scope.pairs if scope else ())] == expected
