@@ -1,10 +1,12 @@
 """A host that the configuration no longer has does not stay in etcd's membership."""
 
 import asyncio
+import gzip
 import json
 import shutil
 import ssl
 from contextlib import asynccontextmanager
+from functools import partial
 from unittest.mock import AsyncMock, Mock
 
 import aiohttp
@@ -14,13 +16,24 @@ from msgspec.structs import replace
 
 from tests.agent.harness import use_virtual_time
 from tests.cluster.harness import create_node_cluster, wait_until
+from vantra.cluster.backup import write_backup
 from vantra.cluster.certificates import KeyPair, issue_node_certificate
 from vantra.cluster.config import ExternalEtcd, load_node_config
+from vantra.cluster.disaster_recovery import restore_cluster
 from vantra.cluster.etcd import host_list
+from vantra.cluster.etcd.admin import MemberClient
 from vantra.cluster.etcd.history import History
+from vantra.cluster.etcd.member import MemberSupervisor
 from vantra.cluster.etcd.recovery_rules import MemberState, NodeReport
 from vantra.cluster.etcd.reports import ReportExchange
+from vantra.cluster.initialization import initialize_cluster
 from vantra.cluster.local import allocate_addresses
+from vantra.cluster.restored_hosts import HOSTS_KEY
+from vantra.coordinator.membership.election import EPOCH_CODEC, EPOCH_KEY
+from vantra.leasing.tokens import Epoch
+from vantra.store.etcd_gateway import EtcdGateway
+from vantra.store.interface import Put
+from vantra.store.memory import MemoryStore
 
 
 async def list_peer_urls(cluster):
@@ -88,13 +101,18 @@ async def test_removed_voter_does_not_confirm_the_hosts_of_another(tmp_path):
     assert not host_list.has_other_hosts(config, reports, "node-1")
 
 
-async def request_state_without_host_check(config, directory, node_name, host, reported_name):
-    """Return the state that `config`'s node reports to the holder of a certificate for `host`."""
+def create_caller_context(config, directory, node_name, host):
     files = (config.directory.with_name("authority") / name for name in ("ca.pem", "ca.key"))
     key_pair = issue_node_certificate(KeyPair(*(path.read_bytes() for path in files)), node_name, [host])
     (directory / "caller.pem").write_bytes(key_pair.certificate_pem + key_pair.key_pem)
     context = ssl.create_default_context(cafile=config.tls.ca_file)
     context.load_cert_chain(directory / "caller.pem")
+    return context
+
+
+async def request_state_without_host_check(config, directory, node_name, host, reported_name):
+    """Return the state that `config`'s node reports to the holder of a certificate for `host`."""
+    context = create_caller_context(config, directory, node_name, host)
     url = f"{config.address.format_url(config.address.recovery_port)}/v1/reports/{reported_name}"
     async with aiohttp.ClientSession() as session, session.get(url, ssl=context) as response:
         return msgspec.json.decode(await response.read(), type=NodeReport).state if response.ok else None
@@ -218,15 +236,65 @@ async def test_replaced_host_does_not_initialize_the_store_before_its_restore(tm
             assert not (await wait_until(lambda: cluster.store.get_range(""))).entries
 
 
-@pytest.mark.xfail(strict=True, reason="removed_host_serves_external_etcd")
-async def test_replaced_host_of_an_external_etcd_runs_no_worker(tmp_path):
+async def test_history_of_a_member_has_no_epoch_of_another_cluster(tmp_path):
+    """The endpoints of a removed host include a remaining one, whose member is of the restored cluster."""
+    async with create_node_cluster(tmp_path) as cluster:
+        for index, config in enumerate(cluster.configs[:2]):
+            cluster.start_member(
+                index, **{"initial-cluster": f"{config.name}={config.address.etcd_peer_url}"}
+            )
+            store = cluster.open_store(config.etcd_endpoints[:1])
+            put = Put(EPOCH_KEY, EPOCH_CODEC.encode(Epoch(5 + index, 0)))
+            await wait_until(partial(store.commit, [], [put]))
+        supervisor = MemberSupervisor(cluster.configs[0], tmp_path / "etcd", Mock(local=NodeReport()), ())
+        assert [(await supervisor._fetch_history(x)).epoch_id for x in cluster.clients[:2]] == [5, 6]
+
+
+async def test_only_the_replaced_host_of_an_external_etcd_runs_no_worker(tmp_path):
     async with create_node_cluster(tmp_path / "etcd", node_count=1) as etcd:
         etcd.start_member(0)
         external = ExternalEtcd(etcd.configs[0].etcd_endpoints, etcd.configs[0].tls)
-        async with create_node_cluster(tmp_path / "nodes", external_etcd=external) as cluster:
-            cluster.start_nodes(2)
-            await cluster.wait_for_message(2, "starting 0 workers")
-            start_copy(cluster, *allocate_addresses(1, cluster.resources))
-            await wait_until(lambda: "worker" in cluster.read_log(3))
+        async with create_node_cluster(tmp_path / "first", node_count=2, external_etcd=external) as cluster:
+
+            async def initialize_hosts(name):
+                """Return the directory of a new node-1."""
+                await asyncio.sleep(1)  # The resolution of a certificate's times.
+                address = replace(*allocate_addresses(1, cluster.resources), name="node-1")
+                settings = replace(cluster.configs[0].cluster, nodes=(cluster.configs[0].address, address))
+                settings = replace(settings, external_etcd=external)
+                return initialize_cluster(
+                    tmp_path / name, settings, authority_directory=tmp_path / "first/authority"
+                )[1]
+
+            successor, added = await initialize_hosts("second"), await initialize_hosts("third")
+            await write_backup(MemoryStore(), tmp_path / "backup")
+            await wait_until(etcd.clients[0].has_quorum)
+            await restore_cluster(successor, tmp_path / "backup", keep_credentials=True)
+            cluster.configs = [*cluster.configs, successor, added]
+            cluster.start_nodes(0, 1, 2, 3)
+            await cluster.wait_for_message(1, "runs no worker")
+            for index in (0, 2, 3):
+                await cluster.wait_for_message(index, "starting 0 workers")
             await asyncio.sleep(2)
-            assert "runs no worker" in cluster.read_log(3)
+            assert not any("runs no worker" in cluster.read_log(index) for index in (0, 2, 3))
+            await write_backup(etcd.store, tmp_path / "later-backup")
+            assert HOSTS_KEY.encode() not in gzip.decompress((tmp_path / "later-backup").read_bytes())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="removed_host_serves_external_etcd")
+@use_virtual_time
+async def test_removed_majority_that_reaches_no_remaining_host_runs_no_worker():
+    async with start_host_monitor() as apply_reports:
+        assert (await apply_reports(create_report(5, OWN_URLS), None, has_quorum=True)).is_outdated
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="removed_host_serves_external_etcd")
+async def test_etcd_refuses_the_workers_of_a_removed_host_without_its_own_check(tmp_path):
+    """A node of 0.3.0 runs its workers in any case, and they present its certificate."""
+    async with create_node_cluster(tmp_path / "cluster", node_count=1) as cluster:
+        cluster.start_nodes(0)
+        await cluster.wait_for_voters(0)
+        context = create_caller_context(cluster.configs[0], tmp_path, "node-1", "removed.invalid")
+        gateway = EtcdGateway(context)
+        cluster.resources.push_async_callback(gateway.close)
+        assert not await MemberClient(gateway, cluster.configs[0].etcd_endpoints[0]).has_quorum()

@@ -18,6 +18,7 @@ from vantra.api.signing_keys import SIGNING_KEY_PREFIX
 from vantra.cluster.backup_records import is_essential_key, verify_essential_records
 from vantra.cluster.errors import ClusterError
 from vantra.cluster.key_rotation import build_retirement_puts
+from vantra.cluster.restored_hosts import HOSTS_KEY
 from vantra.cluster.store_format import READABLE_FORMATS, read_format
 from vantra.coordinator.safety.restore import start_new_epoch
 from vantra.files import open_atomically
@@ -93,6 +94,7 @@ async def load_backup(
     retired_key_digests: Iterable[str] = (),
     *,
     is_private: bool = False,
+    extra_puts: Iterable[Put] = (),
 ) -> None:
     """Restore into a store that is empty or holds an interrupted restore. No coordinator may be running.
 
@@ -113,7 +115,7 @@ async def load_backup(
             await store.compact((await store.get_range(FORMAT_KEY)).revision)
     for batch in _iterate_batches(path, path):
         await _commit_when_space_is_free(store, fence, batch)
-    for put in build_retirement_puts(retired_key_digests):
+    for put in (*build_retirement_puts(retired_key_digests), *extra_puts):
         await _commit_fenced(store, fence, [put])
     try:
         await start_new_epoch(store, unix_time)
@@ -125,7 +127,7 @@ async def load_backup(
 
 
 def _is_data_key(key: str) -> bool:
-    return key not in (FORMAT_KEY, EXTENDED_FORMAT_KEY, CURSOR_PIN_KEY) and not key.startswith(
+    return key not in (FORMAT_KEY, EXTENDED_FORMAT_KEY, CURSOR_PIN_KEY, HOSTS_KEY) and not key.startswith(
         (PIN_PREFIX, SIGNING_KEY_PREFIX)
     )
 

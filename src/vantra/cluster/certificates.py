@@ -49,6 +49,10 @@ def get_cluster_id(authority_pem: bytes) -> str:
     return "".join(str(name.value) for name in names).removeprefix(_NAME_PREFIX)
 
 
+def get_expiry_time(certificate_pem: bytes) -> float:
+    return x509.load_pem_x509_certificate(certificate_pem).not_valid_after_utc.timestamp()
+
+
 def issue_node_certificate(authority: KeyPair, node_name: str, hosts: Sequence[str]) -> KeyPair:
     """Return a server and client certificate for `hosts` and for loopback."""
     issuer = x509.load_pem_x509_certificate(authority.certificate_pem)

@@ -23,6 +23,7 @@ from vantra.cluster.etcd.raft_log import read_log_state
 from vantra.cluster.key_rotation import compute_key_digest, replace_signing_key
 from vantra.cluster.local import allocate_addresses
 from vantra.cluster.process import POLL_SECONDS
+from vantra.cluster.restored_hosts import build_hosts_put
 from vantra.files import open_atomically, read_replaceable_file, write_atomically
 from vantra.store.etcd_gateway import EtcdGateway
 
@@ -106,9 +107,11 @@ async def restore_cluster(config: NodeConfig, path: Path, *, keep_credentials: b
         if config.cluster.external_etcd:
             if not keep_credentials and not os.access(config.directory, os.W_OK):
                 raise ClusterError(f"{config.directory} must be writable for the new signing key")
-            store = config.open_store()
+            hosts_put, store = build_hosts_put(config), config.open_store()
             try:
-                await load_backup(store, source_path, time.time(), retired_key_digests)
+                await load_backup(
+                    store, source_path, time.time(), retired_key_digests, extra_puts=[hosts_put]
+                )
             finally:
                 await store.close()
             if not keep_credentials:

@@ -28,6 +28,7 @@ from vantra.cluster.etcd.recovery_rules import MemberState, NodeReport
 from vantra.cluster.etcd.reports import ReportExchange
 from vantra.cluster.key_rotation import NodeKey
 from vantra.cluster.process import ManagedProcess
+from vantra.cluster.restored_hosts import monitor_restored_hosts
 from vantra.cluster.rollback import prepare_rollback
 from vantra.cluster.store_format import READABLE_FORMATS, announce_upgrade, initialize_format, read_format
 from vantra.coordinator.membership.election import CoordinatorRole
@@ -74,14 +75,15 @@ async def run_node(
             executable = None if config.cluster.external_etcd else locate_etcd(config.data_directory)
             configure_cache_directory(config.data_directory)
             tasks = [group.create_task(compact_periodically(config))]
-            exchange = None
+            exchange, report = None, NodeReport()
             if executable:
-                report = NodeReport(has_pending_restore=get_staged_backup_path(config).exists())
+                report.has_pending_restore = get_staged_backup_path(config).exists()
                 exchange = await resources.enter_async_context(ReportExchange(config, report))
                 supervisor = MemberSupervisor(config, executable, exchange, lost_names)
                 tasks += map(group.create_task, (supervisor.run(), supervisor.monitor_host_lists()))
             else:
                 tasks.append(group.create_task(check_member_versions(config)))
+                tasks.append(group.create_task(monitor_restored_hosts(config, report)))
             tasks.append(group.create_task(_keep_reserve(config, exchange.local if exchange else None)))
             is_initialized, key = asyncio.Event(), NodeKey(config, is_new_key)
             had_first_format = asyncio.Event()
@@ -93,11 +95,7 @@ async def run_node(
                 )
             )
             run_workers = partial(_run_workers, config, worker_count, exchange, key, is_initialized)
-            tasks.append(
-                group.create_task(
-                    _run_unless_excluded(run_workers, exchange.local) if exchange else run_workers()
-                )
-            )
+            tasks.append(group.create_task(_run_unless_excluded(run_workers, report)))
             await should_stop.wait()
             logger.info("stopping")
             for task in reversed(tasks):  # Workers first, so that they can finish their writes.

@@ -85,21 +85,21 @@ class MemberClient:
 
     def __init__(self, gateway: EtcdGateway, endpoint: str) -> None:
         self._gateway = gateway
-        self._endpoint = endpoint.rstrip("/")
+        self.endpoint = endpoint.rstrip("/")
 
     async def has_quorum(self) -> bool:
         try:
-            await probe_member(self._gateway, self._endpoint)
+            await probe_member(self._gateway, self.endpoint)
         except StoreError:
             return False
         return True
 
     async def get_status(self) -> MemberStatus:
-        return await self._gateway.send_request(self._endpoint, "maintenance/status", {}, MemberStatus)
+        return await self._gateway.send_request(self.endpoint, "maintenance/status", {}, MemberStatus)
 
     async def list_members(self) -> list[Member]:
-        await probe_member(self._gateway, self._endpoint)  # etcd 3.4 lists members from its local state.
-        reply = await self._gateway.send_request(self._endpoint, "cluster/member/list", {}, _MemberList)
+        await probe_member(self._gateway, self.endpoint)  # etcd 3.4 lists members from its local state.
+        reply = await self._gateway.send_request(self.endpoint, "cluster/member/list", {}, _MemberList)
         return reply.members
 
     async def read_record(self, key: bytes) -> Record | None:
@@ -119,7 +119,7 @@ class MemberClient:
 
     async def add_member(self, peer_url: str, *, is_learner: bool) -> Member:
         request = {"peerURLs": [peer_url], "isLearner": is_learner}
-        reply = await self._gateway.send_request(self._endpoint, "cluster/member/add", request, _AddedMember)
+        reply = await self._gateway.send_request(self.endpoint, "cluster/member/add", request, _AddedMember)
         return reply.member
 
     async def remove_member(self, member_id: int) -> None:
@@ -136,14 +136,14 @@ class MemberClient:
 
     async def defragment_database(self) -> None:
         await self._gateway.send_request(
-            self._endpoint, "maintenance/defragment", {}, dict, DEFRAGMENTATION_TIMEOUT_SECONDS
+            self.endpoint, "maintenance/defragment", {}, dict, DEFRAGMENTATION_TIMEOUT_SECONDS
         )
 
     async def raise_space_alarm(self) -> None:
         await self._send_command("maintenance/alarm", {"action": "ACTIVATE", "alarm": "NOSPACE"})
 
     async def clear_space_alarms(self) -> None:
-        reply = await self._gateway.send_request(self._endpoint, "maintenance/alarm", {}, _AlarmList)
+        reply = await self._gateway.send_request(self.endpoint, "maintenance/alarm", {}, _AlarmList)
         for alarm in reply.alarms:
             if alarm.alarm == "NOSPACE":
                 request = {"action": "DEACTIVATE", "alarm": "NOSPACE", "memberID": str(alarm.member_id)}
@@ -156,12 +156,12 @@ class MemberClient:
             "failure": [{"request_delete_range": {"key": _UNUSED_KEY}}],
         }
         reply = await self._gateway.send_request(
-            self._endpoint, "kv/txn", transaction, _PageReply, RETRY_TIMEOUT_SECONDS
+            self.endpoint, "kv/txn", transaction, _PageReply, RETRY_TIMEOUT_SECONDS
         )
         return reply.responses[0].response_range
 
     async def _send_command(self, method: str, request: object) -> None:
-        await self._gateway.send_request(self._endpoint, method, request, dict)
+        await self._gateway.send_request(self.endpoint, method, request, dict)
 
 
 async def find_quorum_member(clients: Sequence[MemberClient]) -> MemberClient | None:

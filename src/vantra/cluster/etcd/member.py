@@ -53,6 +53,7 @@ from vantra.cluster.etcd.slow_leader import resign_if_slow
 from vantra.cluster.process import ManagedProcess
 from vantra.coordinator.membership.epochs import load_epoch_id
 from vantra.files import DAMAGE_ERRNOS
+from vantra.store.etcd import EtcdStore
 from vantra.store.etcd_gateway import EtcdGateway
 from vantra.store.interface import StoreError
 
@@ -87,9 +88,9 @@ class MemberSupervisor:
         self._report.bootstrap_token = secrets.token_hex(16)
         self._report.quota_bytes = config.cluster.quota_bytes
         self._report.peer_urls = list_peer_urls(config)
-        self._store = config.open_store()
         self._disk = MemberDisk(config)
-        self._gateway = EtcdGateway(config.create_etcd_context())
+        self._etcd_context = config.create_etcd_context()
+        self._gateway = EtcdGateway(self._etcd_context)
         self._client, *self._peers = (MemberClient(self._gateway, url) for url in config.etcd_endpoints)
         self._proxy: asyncio.Server | None = None
         self._process: ManagedProcess | None = None
@@ -112,7 +113,6 @@ class MemberSupervisor:
                 await asyncio.sleep(RESTART_DELAY_SECONDS)
         finally:
             await self._gateway.close()
-            await self._store.close()
             if self._proxy:
                 self._proxy.close()
 
@@ -449,8 +449,12 @@ class MemberSupervisor:
             raise
 
     async def _fetch_history(self, member: MemberClient) -> History:
-        """Return the history of the quorum that `member` belongs to."""
-        return History((await member.get_status()).header.cluster_id, await load_epoch_id(self._store))
+        """Return the history of the quorum of `member`. For a removed host, other members have another."""
+        store = EtcdStore([member.endpoint], self._etcd_context)
+        try:
+            return History((await member.get_status()).header.cluster_id, await load_epoch_id(store))
+        finally:
+            await store.close()
 
     def _log_blocker(self, blocker: str, **fields: object) -> None:
         if blocker != self._last_blocker:
