@@ -16,7 +16,7 @@ from aiohttp.test_utils import RawTestServer
 from msgspec.structs import replace
 
 from tests.api.harness import serve_api, wait_until
-from tests.api.sample_map import EFFECTS, FLEET, FORMULA_CHANNEL, MARKUP_OWNER, save_verdicts
+from tests.api.sample_map import EFFECTS, FLEET, FORMULA_CHANNEL, MARKUP_OWNER, build_verdict, save_verdicts
 from vantra.api import alertmanager as delivery
 from vantra.api.settings import AlertmanagerSettings
 from vantra.cluster.process import ManagedProcess, reserve_port
@@ -26,6 +26,7 @@ from vantra.store.alerts import Alert, AlertIdentity, AlertKind, load_alerts, sa
 from vantra.store.diagnoses import DiagnosisRepository
 from vantra.store.interface import Compare, Put
 
+HOUR = 3600
 COUPLING, GROWTH = "VantraHarmfulCoupling", "VantraHarmfulCouplingGrew"
 
 
@@ -335,3 +336,44 @@ async def test_alert_whose_buffered_post_is_handled_after_the_query_is_not_annou
     state = SimpleNamespace(is_announced=lambda *_: False, record_delivery=lambda x, _: delivered.extend(x))
     await publisher._record_unsaved_deliveries(None, delivery._parse_destination("http://a"), state, [alert])
     assert delivered == [replace(alert, resolved_at=None)]
+
+
+@pytest.mark.xfail(strict=True, reason="restore_leaves_alert_firing")
+async def test_alert_that_the_store_lacks_ends_with_a_later_clearance(alertmanager, tmp_path, monkeypatch):
+    """A restore loses the records of the alerts that began after its backup."""
+    monkeypatch.setattr(delivery, "RESEND_SECONDS", 0.5)
+    async with (
+        serve_api(tmp_path, alertmanager=alertmanager.settings, cluster_id="east") as server,
+        aiohttp.ClientSession(raise_for_status=True) as session,
+    ):
+        await server.operator.put("/v1/fleet", FLEET)
+        await save_verdicts(server, {("a", "b"): 2.0})
+        labels = (await alertmanager.wait_for_notification(COUPLING, "a", "b", "firing"))["labels"]
+        decided_at = build_verdict("b", "a", "", 0.0, 1).decided_at
+        lost = labels | {"sender": "b", "receiver": "a"}
+        cases = {
+            "cleared": (lost, -HOUR),
+            "older clearance": (lost, HOUR),
+            "other cluster": (lost | {"cluster_id": "west"}, -HOUR),
+            "unmeasured channel": (lost | {"channel": "absent"}, -HOUR),
+            "unknown loop": (lost | {"receiver": "absent"}, -HOUR),
+            "coupled": (labels, -HOUR),
+        }
+        alerts = [
+            {
+                "labels": case_labels | {"sender_owner": name},
+                "startsAt": datetime.fromtimestamp(decided_at + offset, UTC).isoformat(),
+                "endsAt": "2100-01-01T00:00:00Z",
+            }
+            for name, (case_labels, offset) in cases.items()
+        ]
+        await session.post(alertmanager.url, json=alerts)
+
+        async def list_firing_cases():
+            return {x["labels"]["sender_owner"] for x in await (await session.get(alertmanager.url)).json()}
+
+        async def is_resolved():
+            return "cleared" not in await list_firing_cases()
+
+        await wait_until(is_resolved)
+        assert await list_firing_cases() == cases.keys() - {"cleared"} | {labels["sender_owner"]}

@@ -40,3 +40,30 @@ async def test_cursor_of_changes_keeps_its_baseline():
         assert second == await nodes[0].maps.list_changes(1, cursor=first.next_cursor)
         with pytest.raises(ValueError, match="since is 2"):
             await nodes[0].maps.list_changes(2, cursor=first.next_cursor)
+
+
+async def save_restored_archives(node):
+    """Archive three maps with 0, 1 and 2 couplings. A restore gives their records one revision."""
+    for index in range(3):
+        await save_row(node, "b", *(build_verdict(sender, "b") for sender in "ac"[:index]))
+        await archive_map(node, index + 1)
+    records = (await node.store.get_range("history/sweep/")).entries
+    await node.store.commit([], [Put(entry.key, entry.value) for entry in records])
+
+
+@pytest.mark.xfail(strict=True, reason="restore_mixes_change_lists")
+async def test_restored_archives_have_their_own_changes():
+    async with open_nodes() as nodes:
+        await save_restored_archives(nodes[0])
+        for since, sweep_id in (3, 3), (1, 3), (2, 3), (1, 2), (1, 1):
+            page = await nodes[0].maps.list_changes(since, sweep_id=sweep_id)
+            assert page.total_count == sweep_id - since
+
+
+@pytest.mark.xfail(strict=True, reason="restore_mixes_change_lists")
+async def test_restored_archives_have_their_own_cached_coverage(monkeypatch):
+    monkeypatch.setattr("vantra.coordinator.maps.reader.is_count_cheap", lambda *_: False)
+    async with open_nodes() as nodes:
+        await save_restored_archives(nodes[0])
+        counts = [(await nodes[0].maps.get_coverage(sweep_id=x)).coupled_count for x in (1, 2, 3)]
+        assert counts == [0, 1, 2]

@@ -126,3 +126,20 @@ def test_lifted_blackout_does_not_move_the_start_into_the_past():
         await harness.call_service("sweeps.set_policy", SweepPolicy(SCHEDULE))
         await sleep_until(harness, 7 * DAY + 22.1 * HOUR)
         assert (await harness.read_last_sweep()).id == 2
+
+
+@pytest.mark.xfail(strict=True, reason="clock_skew_repeats_scheduled_sweep")
+@pytest.mark.parametrize("skew_seconds", [-10, -HOUR])
+def test_leader_with_a_late_wall_clock_does_not_repeat_a_scheduled_sweep(skew_seconds):
+    harness = SweepHarness()
+
+    @harness.run_script
+    async def run_test():
+        await harness.call_service("sweeps.set_policy", SweepPolicy(SCHEDULE))
+        await sleep_until(harness, 2 * HOUR + 60)
+        await harness.finish_sweep(await harness.read_last_sweep())
+        harness.nodes[0].unix_offset += skew_seconds
+        await sleep_until(harness, 7 * DAY)
+        assert len(await harness.call_service("sweeps.list_sweeps")) == 1
+        await sleep_until(harness, 8 * DAY + 2 * HOUR)
+        assert len(await harness.call_service("sweeps.list_sweeps")) == 2

@@ -2,6 +2,7 @@
 
 import time
 
+import pytest
 from playwright.async_api import expect
 
 from tests.api.harness import create_credential, serve_api
@@ -104,6 +105,29 @@ async def test_quarantine_release_requires_a_reason_and_is_audited(tmp_path, sto
         await dialog.get_by_role("button", name="Release quarantine").click()
         await expect(quarantines).to_contain_text("No resource is quarantined.")
         assert "verified on site" in str(await server.operator.get("/v1/audit"))
+
+
+@pytest.mark.xfail(strict=True, reason="web_release_sends_old_token")
+async def test_release_names_the_token_of_the_displayed_quarantine(tmp_path, store, page):
+    async with serve_api(tmp_path, store) as server:
+        await apply_loops(server, [build_loop("chiller")])
+    await start_new_epoch(store, time.time() + 60)
+    async with serve_api(tmp_path, store) as server:
+        (quarantine,) = await server.operator.get("/v1/quarantines")
+        earlier = quarantine | {"token": 123456}
+        await page.route("**/v1/quarantines*", lambda route: route.fulfill(json=[earlier]))
+        await start_session(page, server)
+        await page.get_by_role("link", name="Operations").click()
+        quarantines = page.get_by_role("region", name="Quarantines")
+        await expect(quarantines).to_contain_text("123456")
+        await page.unroute("**/v1/quarantines*")
+        await expect(quarantines).not_to_contain_text("123456")
+        await quarantines.get_by_role("button").click()
+        dialog = page.get_by_role("dialog")
+        await dialog.get_by_label("Reason").fill("verified on site")
+        await dialog.get_by_role("checkbox").check()
+        await dialog.get_by_role("button", name="Release quarantine").click()
+        await expect(quarantines).to_contain_text("No resource is quarantined.")
 
 
 async def test_held_loops_appear_without_a_reload_or_loss_of_focus(server, store, page):
