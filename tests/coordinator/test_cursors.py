@@ -51,7 +51,6 @@ async def save_restored_archives(node):
     await node.store.commit([], [Put(entry.key, entry.value) for entry in records])
 
 
-@pytest.mark.xfail(strict=True, reason="restore_mixes_change_lists")
 async def test_restored_archives_have_their_own_changes():
     async with open_nodes() as nodes:
         await save_restored_archives(nodes[0])
@@ -60,7 +59,6 @@ async def test_restored_archives_have_their_own_changes():
             assert page.total_count == sweep_id - since
 
 
-@pytest.mark.xfail(strict=True, reason="restore_mixes_change_lists")
 async def test_restored_archives_have_their_own_cached_coverage(monkeypatch):
     monkeypatch.setattr("vantra.coordinator.maps.reader.is_count_cheap", lambda *_: False)
     async with open_nodes() as nodes:

@@ -1,7 +1,7 @@
 """The new, resolved and changed couplings between two maps."""
 
 import asyncio
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Hashable, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 from vantra.coordinator.fleet_registry import FleetVersion
@@ -46,7 +46,7 @@ class Change(NamedTuple):
 
 
 class MapComparison(NamedTuple):
-    revisions: tuple[int, int]  # Of the maps before and after.
+    cache_key: Hashable  # Of the maps before and after.
     changes_by_kind: dict[ChangeKind | None, list[Change]]  # Ranked. None has all but the unconfirmed.
 
 
@@ -100,7 +100,7 @@ async def compare_maps(before: MapSnapshot, after: MapSnapshot, run_blocking: Ru
         changes.setdefault(kind, []).append(change)
         if kind != "unconfirmed":
             changes[None].append(change)
-    return MapComparison((before.revision, after.revision), changes)
+    return MapComparison((before.cache_key, after.cache_key), changes)
 
 
 async def _load_statuses(snapshot: MapSnapshot, pairs: Iterable[Pair]) -> dict[Pair, PairStatus]:

@@ -160,7 +160,7 @@ class CoverageCache:
         self, snapshot: MapSnapshot, selection: PairFilter, last_sweep: Sweep | None, renewed_at: float
     ) -> MapCoverage:
         sweep_key = last_sweep and (last_sweep.id, last_sweep.state)
-        key = selection, snapshot.fleet.version, sweep_key if snapshot.is_live else snapshot.revision
+        key = selection, snapshot.fleet.version, sweep_key if snapshot.is_live else snapshot.cache_key
         is_changing = snapshot.is_live and last_sweep and not last_sweep.state.is_finished
         async with self._lock:
             now = asyncio.get_running_loop().time()

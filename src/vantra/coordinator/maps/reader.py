@@ -68,7 +68,7 @@ class MapReader:
         self._run_blocking = run_blocking
         self._directory = FleetDirectory(fleets.topology)
         self._coverage_cache = CoverageCache()
-        self._last_comparison = MapComparison((0, 0), {})
+        self._last_comparison = MapComparison(None, {})
 
     async def list_couplings(
         self,
@@ -299,7 +299,7 @@ class MapReader:
         if sweep_id is None:  # An archive's revision is constant, so its comparison stays cached.
             sweep_id = await self._snapshots.find_current_archive()
         after = await self._snapshots.open_map(sweep_id, start.revision)
-        if self._last_comparison.revisions != (before.revision, after.revision):
+        if self._last_comparison.cache_key != (before.cache_key, after.cache_key):
             self._last_comparison = await compare_maps(before, after, self._run_blocking)
         changes = self._last_comparison.changes_by_kind
         page = slice_page(changes.get(kind, []), start, limit, after.revision, attrgetter("key"))

@@ -55,6 +55,12 @@ class MapSnapshot:
     archived_codes: dict[str, bytes] | None = None  # None for the live map.
     archived_clearances: dict[Pair, Verdict] = field(default_factory=dict)
     has_bounds: bool = True  # False for an archive of format 1.
+    archive_id: int | None = None
+
+    @property
+    def cache_key(self) -> tuple[int | None, int]:
+        """A restore gives all archives one revision, so the revision alone does not identify a map."""
+        return self.archive_id, self.revision
 
     @property
     def is_live(self) -> bool:
@@ -287,6 +293,7 @@ class MapSnapshots:
             couplings += shard.couplings
             clearances |= {(x.sender, x.receiver): x for x in shard.clearances or ()}
         coupling_index = await self._run_blocking(CouplingIndex, couplings, revision)
+        has_bounds = shard.clearances is not None
         return MapSnapshot(
-            revision, fleet, coupling_index, self._receivers, codes, clearances, shard.clearances is not None
+            revision, fleet, coupling_index, self._receivers, codes, clearances, has_bounds, record.sweep.id
         )
