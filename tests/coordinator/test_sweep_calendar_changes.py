@@ -128,7 +128,6 @@ def test_lifted_blackout_does_not_move_the_start_into_the_past():
         assert (await harness.read_last_sweep()).id == 2
 
 
-@pytest.mark.xfail(strict=True, reason="clock_skew_repeats_scheduled_sweep")
 @pytest.mark.parametrize("skew_seconds", [-10, -HOUR])
 def test_leader_with_a_late_wall_clock_does_not_repeat_a_scheduled_sweep(skew_seconds):
     harness = SweepHarness()

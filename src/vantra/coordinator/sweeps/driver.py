@@ -231,7 +231,8 @@ class SweepDriver:
         earliest = find_busy_since(control, clock.get_time()) - MAX_SCHEDULE_DELAY_SECONDS
         start = find_scheduled_start(control, context.unix_offset, earliest)
         await (asyncio.Event().wait() if start is None else clock.sleep_until(start))
-        control = replace(control, scheduled_after=clock.get_time())
+        # A leader whose wall clock is up to a day behind must not find the same weekly time again.
+        control = replace(control, scheduled_after=max(clock.get_time(), (start or 0.0) + DAY_SECONDS))
         if context.fleet.version:
             now = clock.get_time()
             control = build_started_control(control, context.fleet, now, SCHEDULE_ACTOR)
