@@ -2,7 +2,6 @@
 
 import time
 
-import pytest
 from playwright.async_api import expect
 
 from tests.api.harness import create_credential, serve_api
@@ -107,7 +106,6 @@ async def test_quarantine_release_requires_a_reason_and_is_audited(tmp_path, sto
         assert "verified on site" in str(await server.operator.get("/v1/audit"))
 
 
-@pytest.mark.xfail(strict=True, reason="web_release_sends_old_token")
 async def test_release_names_the_token_of_the_displayed_quarantine(tmp_path, store, page):
     async with serve_api(tmp_path, store) as server:
         await apply_loops(server, [build_loop("chiller")])

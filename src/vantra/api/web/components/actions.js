@@ -81,7 +81,7 @@ export function createQuarantineReleaseButton({ loop, token }) {
       ],
       sendRequest: ({ reason }) => postJson("quarantines/release", { loop, reason, token }),
     },
-    { "data-loop": loop },
+    { "data-loop": loop, "data-token": token },
   );
 }
 
