@@ -338,7 +338,6 @@ async def test_alert_whose_buffered_post_is_handled_after_the_query_is_not_annou
     assert delivered == [replace(alert, resolved_at=None)]
 
 
-@pytest.mark.xfail(strict=True, reason="restore_leaves_alert_firing")
 async def test_alert_that_the_store_lacks_ends_with_a_later_clearance(alertmanager, tmp_path, monkeypatch):
     """A restore loses the records of the alerts that began after its backup."""
     monkeypatch.setattr(delivery, "RESEND_SECONDS", 0.5)

@@ -11,6 +11,7 @@ import math
 import ssl
 import time
 import zlib
+from collections import defaultdict
 from datetime import UTC, datetime
 from typing import Any, NamedTuple
 from urllib.parse import urlencode
@@ -51,7 +52,9 @@ _Labels = frozenset[tuple[str, str]]
 
 class _ActiveAlert(msgspec.Struct):
     labels: dict[str, str]
+    starts_at: datetime | None = msgspec.field(default=None, name="startsAt")
     ends_at: datetime | None = msgspec.field(default=None, name="endsAt")
+    annotations: dict[str, str] = {}
 
 
 def _format_labels(alert: Alert, cluster_id: str) -> dict[str, str]:
@@ -177,8 +180,10 @@ class AlertPublisher:
                 await self._post_alerts(session, destination, tracker, alerts)
                 delivered, last_failure = groups, ""
                 if time.monotonic() >= comparison_time:
-                    alerts = await self._list_lost_resolutions(session, destination, tracker)
+                    active = await self._load_firing_alerts(session, destination)
+                    alerts = self._list_lost_resolutions(destination, tracker, active)
                     await self._post_alerts(session, destination, tracker, alerts)
+                    await self._resolve_unknown_alerts(session, destination, tracker, active)
                     comparison_time = time.monotonic() + comparison_seconds
                     comparison_seconds = min(2 * comparison_seconds, RESEND_SECONDS)
             except Exception as error:  # No failure of a delivery may end the worker.
@@ -190,19 +195,37 @@ class AlertPublisher:
                 comparison_time, comparison_seconds = -math.inf, POLL_SECONDS
             await asyncio.sleep(POLL_SECONDS)
 
-    async def _list_lost_resolutions(
-        self, session: aiohttp.ClientSession, destination: _Destination, tracker: AlertTracker
+    def _list_lost_resolutions(
+        self, destination: _Destination, tracker: AlertTracker, active: dict[_Labels, _ActiveAlert]
     ) -> list[Alert]:
-        """Return the delivered resolutions whose alerts fire in Alertmanager; none if that is unknown."""
+        """Return the delivered resolutions whose alerts are `active` in Alertmanager."""
+        alerts = (alert for group in tracker.alerts.values() for alert in group if not alert.is_silent)
+        return [
+            x
+            for x in alerts
+            if not tracker.is_delivery_due(x, destination.key) and self._freeze_labels(x) in active
+        ]
 
-        def list_resolutions() -> list[Alert]:
-            alerts = (alert for group in tracker.alerts.values() for alert in group if not alert.is_silent)
-            return [x for x in alerts if not tracker.is_delivery_due(x, destination.key)]
-
-        if not list_resolutions():
-            return []
-        active = await self._load_firing_labels(session, destination)
-        return [x for x in list_resolutions() if self._freeze_labels(x) in active]
+    async def _resolve_unknown_alerts(
+        self,
+        session: aiohttp.ClientSession,
+        destination: _Destination,
+        tracker: AlertTracker,
+        active: dict[_Labels, _ActiveAlert],
+    ) -> None:
+        """A restore loses the alerts that began after its backup. A later clearance of the pair ends them."""
+        known = {self._freeze_labels(x) for group in tracker.alerts.values() for x in group}
+        unix_offset = self._coordinator.service_clock.get_unix_offset()
+        for key, alert in active.items():
+            labels = defaultdict(str, alert.labels)
+            if key in known or labels["cluster_id"] != self._cluster_id or not alert.starts_at:
+                continue
+            pair, start = (labels["sender"], labels["receiver"]), alert.starts_at.timestamp()
+            if await tracker.is_cleared_after(pair, labels["channel"], start + unix_offset):
+                end = datetime.fromtimestamp(time.time() - CLOCK_MARGIN_SECONDS, UTC)
+                body = [replace(alert, starts_at=min(alert.starts_at, end), ends_at=end)]
+                await tracker.require_leadership()
+                await self._send_request(session, destination, "POST", data=msgspec.json.encode(body))
 
     async def _record_unsaved_deliveries(
         self,
@@ -213,11 +236,11 @@ class AlertPublisher:
     ) -> None:
         """An alert may have arrived by a post that timed out, or whose leader died before saving that."""
         ended = [x for x in alerts if x.resolved_at and not tracker.is_announced(x, destination.key)]
-        active = await self._load_firing_labels(session, destination) if ended else set()
-        if not active.issuperset(map(self._freeze_labels, ended)):
+        active = await self._load_firing_alerts(session, destination) if ended else {}
+        if any(self._freeze_labels(x) not in active for x in ended):
             # After a stall, Alertmanager handles such a post at the same time as the first query.
             await asyncio.sleep(POLL_SECONDS)
-            active |= await self._load_firing_labels(session, destination)
+            active |= await self._load_firing_alerts(session, destination)
         tracker.record_delivery(
             (replace(x, resolved_at=None) for x in ended if self._freeze_labels(x) in active), destination.key
         )
@@ -225,9 +248,9 @@ class AlertPublisher:
     def _freeze_labels(self, alert: Alert) -> _Labels:
         return frozenset(_format_labels(alert, self._cluster_id).items())
 
-    async def _load_firing_labels(
+    async def _load_firing_alerts(
         self, session: aiohttp.ClientSession, destination: _Destination
-    ) -> set[_Labels]:
+    ) -> dict[_Labels, _ActiveAlert]:
         """Return the alerts that fire in Alertmanager beyond an announcement; none if it refuses that."""
         query = {"filter": f'alertname=~"{"|".join(_NAMES.values())}"'}
         try:
@@ -237,9 +260,11 @@ class AlertPublisher:
             self._coordinator.statistics.counters["alert_comparison_failures"] += 1
             failure = redact_urls(f"{destination.url}: {str(error) or type(error).__name__}")
             logger.warning("Cannot read the alerts of Alertmanager at %s", failure)
-            return set()
+            return {}
         announcement_end = datetime.fromtimestamp(time.time() + ANNOUNCEMENT_SECONDS, UTC)
-        return {frozenset(x.labels.items()) for x in alerts if not x.ends_at or x.ends_at > announcement_end}
+        return {
+            frozenset(x.labels.items()): x for x in alerts if not x.ends_at or x.ends_at > announcement_end
+        }
 
     async def _post_alerts(
         self,

@@ -76,6 +76,16 @@ class AlertTracker:
                 self._deliveries.setdefault((alert.identity, alert.resolved_at), set()).add(destination)
                 self._has_deliveries.set()
 
+    async def is_cleared_after(self, pair: Pair, channel: str, service_time: float) -> bool:
+        """Return whether a verdict from after `service_time` clears `channel` at the full amplitude."""
+        snapshot = await self._snapshots.open_couplings(None)
+        if not is_candidate_pair(snapshot.fleet.topology, *pair):
+            return False
+        verdict = await _load_verdict(snapshot, *pair)
+        if verdict is None or verdict.coupled or verdict.is_withdrawn or verdict.amplitude < 1:
+            return False
+        return verdict.decided_at > service_time and any(x.channel == channel for x in verdict.bounds)
+
     def _add_deliveries(self, alert: Alert) -> Alert:
         announced = self._deliveries.get((alert.identity, None))
         if announced and alert.announced_destinations is not None:
