@@ -112,7 +112,12 @@ def compute_train_seconds(channel: ChannelCost, coupling: Coupling) -> float:
     return max(channel.compute_test_seconds(TRAIN_DEFLECTION / size), shortest)
 
 
-def compute_fair_bound(scenario: Scenario) -> float:
+class LoopCost(NamedTuple):
+    held_seconds: float
+    lock_seconds: float  # For which its pulses, their gaps and its train occupy each of its resources.
+
+
+def compute_loop_costs(scenario: Scenario) -> dict[str, LoopCost]:
     settings, couplings = scenario.fleet.settings, scenario.plant.couplings
     loops = {loop.id: loop for loop in scenario.fleet.loops}
     lag_factor = 1 + any(coupling.time_constant_seconds is not None for coupling in couplings)
@@ -176,8 +181,14 @@ def compute_fair_bound(scenario: Scenario) -> float:
         seconds += sum(confirmation_seconds[loop_id, resource] for resource in channel.resources)
         return float(seconds / channel.compute_usable_fraction())
 
-    held_seconds = (
-        max((compute_held_seconds((loop.id, x.id)) for x in loop.channels), default=0.0)
+    return {
+        loop.id: LoopCost(
+            max((compute_held_seconds((loop.id, x.id)) for x in loop.channels), default=0.0),
+            push_seconds.get(loop.id, 0.0) + train_seconds[loop.id],
+        )
         for loop in loops.values()
-    )
-    return sum(held_seconds) / 3600
+    }
+
+
+def compute_fair_bound(scenario: Scenario) -> float:
+    return sum(cost.held_seconds for cost in compute_loop_costs(scenario).values()) / 3600

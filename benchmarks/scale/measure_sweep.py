@@ -1,7 +1,7 @@
 """Run a whole sweep on one machine, while one node is paused, one is cut off and one is killed.
 
 Each node has a network namespace. The output directory gets the logs of start_machine.sh, the faults and
-the run record.
+the run record. With --profile there is no fault, and summarize_profile.py shows where the time went.
 """
 
 import argparse
@@ -10,6 +10,7 @@ import json
 import os
 import shlex
 import subprocess
+import sys
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -66,6 +67,15 @@ def start_node(network: NamespaceNetwork, index: int, arguments: argparse.Namesp
     subprocess.run(network.wrap_command(index, command), check=True)
 
 
+def start_monitor(name: str, log_name: str, command: str) -> None:
+    """Run a script of this directory until the machine `name` is killed."""
+    script, *options = shlex.split(command)
+    with Path(name, log_name).open("wb") as log:
+        process = subprocess.Popen([sys.executable, SCRIPT_DIRECTORY / script, *options], stdout=log)
+    with Path(name, "process_ids").open("a") as file:
+        print(process.pid, file=file)
+
+
 def inject_fault(network: NamespaceNetwork, kind: str, index: int, arguments: argparse.Namespace) -> None:
     name = f"node-{index}"
     with Path("faults.jsonl").open("a") as log:
@@ -105,12 +115,17 @@ def run_sweep(arguments: argparse.Namespace) -> None:
     load_options = (
         f"load scenario state --speed {arguments.speed} --plants {arguments.plants} "
         f"--hosts-per-plant {arguments.hosts_per_plant}"
-    )
+    ) + " --record-messages" * arguments.profile
     subprocess.run(create_start_command("load", load_options), check=True)
-    subprocess.run(create_start_command("sweep", "sweep 127.0.0.1 7500 record"), check=True)
+    if arguments.profile:
+        for name in ("load", *(f"node-{index}" for index in range(arguments.nodes))):
+            start_monitor(name, "threads.jsonl", f"monitor_threads.py {read_process_ids(name)[0]}")
+        start_monitor("load", "plans.jsonl", "monitor_store.py plans cluster/node-0 --interval-seconds 0.5")
+    sweep_options = f"sweep 127.0.0.1 7500 record --readers {arguments.readers}"
+    subprocess.run(create_start_command("sweep", sweep_options), check=True)
     Path("sweep/rounds.jsonl").touch()
     sweep_process = psutil.Process(read_process_ids("sweep")[0])
-    for index, (kind, round_id) in enumerate(FAULT_ROUNDS.items()):
+    for index, (kind, round_id) in enumerate(() if arguments.profile else FAULT_ROUNDS.items()):
         while len(Path("sweep/rounds.jsonl").read_text().splitlines()) < round_id - 1:
             if not sweep_process.is_running():
                 raise SystemExit(f"the sweep ended before round {round_id}; see sweep/sweep.log")
@@ -130,6 +145,8 @@ def main() -> None:
     parser.add_argument("--node-cores", type=int, default=8, help="Of each node.")
     parser.add_argument("--plants", type=int, default=10)
     parser.add_argument("--hosts-per-plant", type=int, default=4)
+    parser.add_argument("--readers", type=int, default=100)
+    parser.add_argument("--profile", action="store_true", help="Record threads, messages and plans.")
     arguments = parser.parse_args()
     locate_etcd()  # It may download etcd, which is impossible from a private namespace.
     enter_private_namespaces()

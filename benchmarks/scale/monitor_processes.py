@@ -21,16 +21,19 @@ ROLES = {
 }
 
 
+def get_role(process: psutil.Process) -> str:
+    command = " ".join(process.cmdline())
+    return next((role for marker, role in ROLES.items() if marker in command), "other")
+
+
 def sample_processes(root: psutil.Process) -> dict[int, tuple[str, float, int, int]]:
     """Return the role, CPU seconds, resident bytes and anonymous bytes of each process, by process id."""
     samples = {}
     for process in (root, *root.children(recursive=True)):
         with suppress(psutil.Error):
-            command = " ".join(process.cmdline())
-            role = next((role for marker, role in ROLES.items() if marker in command), "other")
             memory = process.memory_full_info()
             samples[process.pid] = (
-                role,
+                get_role(process),
                 sum(process.cpu_times()[:2]),
                 memory.pss,
                 memory.rss - memory.shared,

@@ -1,4 +1,4 @@
-"""Print the load and size of a node's etcd member, or the voids of each finished round, as JSON lines."""
+"""Print the load and size of a node's etcd member, each round's voids or its plan, as JSON lines."""
 
 import argparse
 import asyncio
@@ -9,11 +9,12 @@ from contextlib import suppress
 from pathlib import Path
 
 import aiohttp
+import msgspec
 from prometheus_client.parser import text_string_to_metric_families
 
 from vantra.cluster.config import NodeConfig, load_node_config
 from vantra.store.interface import StoreError
-from vantra.store.rounds import RoundRepository
+from vantra.store.rounds import PLAN_CODEC, RoundRepository
 
 SCRAPE_TIMEOUT_SECONDS = 3.0
 # By label: the name of a counter, which is reported as its increase per second.
@@ -84,13 +85,30 @@ async def report_rounds(config: NodeConfig, interval_seconds: float) -> None:
         await asyncio.sleep(interval_seconds)
 
 
+async def report_plans(config: NodeConfig, interval_seconds: float) -> None:
+    """A round that finishes within `interval_seconds` of its save may be missing."""
+    repository, last_round_id = RoundRepository(config.open_store()), 0
+    while True:
+        with suppress(StoreError):
+            if entry := await repository.load_plan(last_round_id + 1):
+                plan = msgspec.to_builtins(PLAN_CODEC.decode(entry.value))
+                print(json.dumps({"time": round(time.time(), 2), "plan": plan}), flush=True)
+            if entry or await repository.load_usage(last_round_id + 1):
+                last_round_id += 1
+                continue
+        await asyncio.sleep(interval_seconds)
+
+
+REPORTS = {"member": report_member, "rounds": report_rounds, "plans": report_plans}
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("subject", choices=("member", "rounds"), help="`rounds` needs a connected fleet.")
+    parser.add_argument("subject", choices=REPORTS, help="`rounds` and `plans` need a connected fleet.")
     parser.add_argument("node_directory", type=Path, help="From `vantra init`.")
     parser.add_argument("--interval-seconds", type=float, default=5.0)
     arguments = parser.parse_args()
-    report = report_member if arguments.subject == "member" else report_rounds
+    report = REPORTS[arguments.subject]
     asyncio.run(report(load_node_config(arguments.node_directory), arguments.interval_seconds))
 
 
