@@ -77,6 +77,18 @@ async def test_reduction_survives_a_release_with_more_default_probes(cluster, mo
 
 
 @run_on_cluster
+async def test_reduction_survives_removed_and_reordered_probes(cluster):
+    await cluster.start_fleet()
+    node = cluster.nodes[0]
+    sender = node.fleets.topology.loops["a"]
+    await node.amplitudes.record_violation(sender, 1.0)
+    probes, parameter = sender.list_probes(), sender.parameters["setpoint"]
+    narrower = {"setpoint": replace(parameter, high=(parameter.neutral + parameter.high) / 2)}
+    changes = {"probes": probes[:1]}, {"probes": probes[::-1]}, {"parameters": narrower}
+    assert await node.amplitudes.read_amplitudes([replace(sender, **x) for x in changes]) == [0.5, 0.5, 1.0]
+
+
+@run_on_cluster
 async def test_own_push_of_the_reporter_explains_a_violation(cluster):
     await cluster.start_fleet()
     node = cluster.nodes[0]

@@ -4,6 +4,7 @@ import csv
 import io
 import json
 import re
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
@@ -43,6 +44,12 @@ async def test_commands_show_and_export_the_result(run_command):
     assert f"0 to {limit['high']:g}" in await run_command("limits")
     assert (await run_command("harms", "--loop", "first")).splitlines()[1].split()[:2] == ["sender", "first"]
     assert re.search(r"limits sustained for: 1\d{3} s", text)
+
+
+async def test_diagnosis_that_leaves_the_earlier_result_fails(run_command, monkeypatch):
+    monkeypatch.setattr("vantra.cli.diagnoses.report_start", AsyncMock())  # As if it had ended.
+    output = await run_command("diagnose", "sender", "--yes", "--wait", expected_code=1)
+    assert "gave no complete result for loop 'sender'" in output
 
 
 async def replace_record(server, **fields):

@@ -192,3 +192,37 @@ def test_effect_without_a_noise_unit_is_compared_with_a_clearance_in_a_new_unit(
         await asyncio.sleep(HOUR)
         assert (plant.get_range() == FULL_RANGE) == is_resolved
         assert await plant.count_changes() == {"resolved" if is_resolved else "unconfirmed": 1}
+
+
+def test_alert_ends_when_the_sender_leaves_the_resource_of_the_harmed_channel(plant):
+    plant.fleet["resources"].append({"id": "feed"})
+    plant.loops["sender"]["resources"] = plant.loops["first"]["resources"] = ["r", "feed"]
+    plant.get_channel("first")["resources"] = ["feed"]
+    plant.loops["first"]["channels"].append(build_channel("other") | {"resources": ["r"]})
+
+    @plant.run_script
+    async def run_test():
+        await plant.run_sweep()
+        assert await plant.list_alerts() == FIRST_ALERT
+        plant.loops["sender"]["resources"], plant.effects["first"] = ["r"], lambda load: 0.0
+        await plant.apply_fleet()
+        await plant.run_sweep()
+        assert await plant.list_alerts() == []
+        assert (await plant.count_changes()).get("resolved") == 1
+
+
+@pytest.mark.parametrize(("neutral", "gain", "expected_alerts"), [(0.98, 40, FIRST_ALERT), (0.3, 0, [])])
+def test_push_from_a_moved_neutral_ends_an_alert_only_if_it_is_long_enough(
+    plant, neutral, gain, expected_alerts
+):
+    plant.effects["first"], plant.loops["sender"]["probes"] = lambda load: 40 * load, [{"load": "high"}]
+
+    @plant.run_script
+    async def run_test():
+        await plant.run_sweep()
+        assert await plant.list_alerts() == FIRST_ALERT
+        plant.loops["sender"]["parameters"]["load"]["neutral"] = neutral
+        plant.effects["first"] = lambda load: gain * load
+        await plant.apply_fleet()
+        await plant.run_sweep()
+        assert await plant.list_alerts() == expected_alerts

@@ -6,8 +6,9 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from tests.fleet.changing_plant import HOUR, ChangingPlant, build_parameter
+from tests.fleet.changing_plant import HOUR, ChangingPlant, build_channel, build_parameter
 from vantra.protocol.diagnoses import Tolerance
+from vantra.protocol.sweeps import SweepPolicy
 from vantra.store import diagnoses
 
 FIRST_ALERT = [("coupling", "first")]
@@ -251,3 +252,70 @@ def test_actuator_that_stops_short_on_the_other_side_leaves_the_limit_complete(p
         await plant.run_diagnosis()
         limit = await plant.get_limit()
         assert (limit.incomplete_receivers, limit.is_outdated) == ({}, False)
+
+
+def test_verdict_of_a_lower_amplitude_gives_no_complete_limit(plant):
+    plant.effects["first"] = lambda load: 40 * max(-load, 0)
+    plant.loops["first"]["channels"].append(build_channel("latency") | {"max": 160})
+    plant.channel_effects["latency"] = lambda load: 250 * max(load - 0.6, 0)
+
+    @plant.run_script
+    async def run_test():
+        await plant.run_sweep()
+        assert (await plant.get_pair("first")).verdict.amplitude == 0.5
+        del plant.loops["first"]["channels"][1]["max"]
+        await plant.apply_fleet()
+        await plant.send_request(lambda node: node.amplitudes.reset_amplitude("sender", "operator", ""))
+        await plant.run_diagnosis()
+        assert (await plant.get_limit()).incomplete_receivers["first"] == "undecided"
+        await plant.run_sweep()
+        await plant.run_diagnosis(is_incremental=True)
+        limit = await plant.get_limit()
+        assert limit.is_complete and limit.high < 0.62
+
+
+def test_diagnosis_that_violates_a_guardrail_replaces_a_wider_range(plant):
+    plant.effects["first"] = lambda load: 200 * max(load - 0.8, 0)
+    plant.effects["second"] = lambda load: -50 * max(load, 0)
+
+    @plant.run_script
+    async def run_test():
+        await plant.run_sweep()
+        await plant.run_diagnosis(senders=("sender",))
+        assert (await plant.get_limit()).high > 0.7
+        plant.get_channel("second")["min"] = 70
+        await plant.apply_fleet()
+        await plant.run_diagnosis(senders=("sender",))
+        assert (await plant.get_limit()).high <= 0.5
+
+
+def test_inconclusive_diagnosis_replaces_a_range_that_it_refutes(plant):
+    plant.effects["first"] = lambda load: 200 * max(load - 0.7, 0)
+
+    @plant.run_script
+    async def run_test():
+        await plant.run_sweep()
+        await plant.run_diagnosis()
+        plant.effects["first"] = lambda load: 25 * max(load, 0)
+        await plant.run_diagnosis()
+        limit = await plant.get_limit()
+        assert (limit.high < 0.15, limit.is_complete) == (True, False)
+
+
+@pytest.mark.parametrize("is_excluded", [False, True])
+def test_strong_neighbor_that_cannot_hold_leaves_the_limit_incomplete(plant, is_excluded):
+    plant.loops["upstream"] = {"id": "upstream", "resources": ["r"], "parameters": {"fan": build_parameter()}}
+    plant.effects["first"] = lambda _: (
+        60 * max(plant.values.get("load", 0) - 0.3, 0) + 60 * plant.values.get("fan", 0)
+    )
+
+    @plant.run_script
+    async def run_test():
+        await plant.run_sweep()
+        if is_excluded:
+            policy = SweepPolicy(excluded_loops=("upstream",))
+            await plant.send_request(lambda node: node.sweeps.set_policy(policy))
+        await plant.run_diagnosis(senders=("sender",))
+        assert (await plant.get_limit()).incomplete_receivers == (
+            {"first": "inconclusive"} if is_excluded else {}
+        )

@@ -79,10 +79,18 @@ async def start_diagnosis(
         return
     if not (is_confirmed or (sys.stdin.isatty() and typer.confirm("Start the diagnosis?", err=True))):
         raise CommandError("the diagnosis was not started: pass --yes to accept this cost")
-    await report_start(session, await session.client.post("/v1/diagnoses", request), wait)
+    sweep = await session.client.post("/v1/diagnoses", request)
+    await report_start(session, sweep, wait)
     if wait and not session.is_json:
         print()
         await (show_diagnosis(session, sender) if sender else list_limits(session))
+    if wait and sender:
+        saved = (await session.client.get("/v1/diagnosis", sender=sender))["diagnosis"]
+        if saved and saved["sweep_id"] < sweep["id"]:
+            raise CommandError(
+                f"sweep {sweep['id']} gave no complete result for loop {sender!r}, "
+                f"so that of sweep {saved['sweep_id']} stays"
+            )
 
 
 async def show_diagnosis(

@@ -16,6 +16,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from vantra.detection.signal.kalman import MEDIAN_DEVIATION
 from vantra.diagnosis.cases import Case, Target, compute_harm
 from vantra.diagnosis.corners import (
     build_corner,
@@ -166,6 +167,15 @@ class Assessment:
         return [
             x for x, test in self.sustained_tests.items() if not test.has_passed or self._list_missing_harm(x)
         ]
+
+    def measure_noise_unit(self, target: Target) -> float:
+        """Return the sweep's unit, or more if a neighbor that could not hold has moved the channel."""
+        recordings = (x for x in self._list_recordings(target) if x.is_sustained and target.neighbors)
+        # Second differences leave out a transient, and their median the edges.
+        parts = [np.diff(x.series[target.channel.id].values, 2) for x in recordings]
+        changes = np.abs(np.concatenate([np.empty(0), *parts]))
+        unit = float(np.median(changes)) / MEDIAN_DEVIATION / math.sqrt(6) if len(changes) else 0.0
+        return max(unit, target.summary.noise_unit)
 
     def list_tokens(self) -> tuple[int, ...]:
         return tuple(sorted({token for recording in self._recordings for token in recording.tokens}))

@@ -48,7 +48,7 @@ def build_diagnosis(
     missing = receivers - {target.receiver for target in case.targets}
     missing.update(target.receiver for target in case.targets if target not in measured)
     inconclusive = assessment.list_inconclusive_targets() + [
-        x for x in measured if x.tolerance < MIN_TOLERANCE_NOISE_UNITS * x.summary.noise_unit
+        x for x in measured if x.tolerance < MIN_TOLERANCE_NOISE_UNITS * assessment.measure_noise_unit(x)
     ]
     shortened = [
         target

@@ -4,6 +4,8 @@ from vantra.fleet.model import Loop
 
 # Relative to the push. It absorbs the rounding of a value at a reduced amplitude.
 _VALUE_RESOLUTION = 1e-9
+# Of the earlier push's distance from neutral. A new `neutral` can shorten a push to the same value.
+MIN_DISTANCE_FRACTION = 0.5
 
 
 def list_covering_probes(
@@ -25,6 +27,8 @@ def list_covering_probes(
         return all(
             name in push
             and (push[name] - value) / (value - old.parameters[name].neutral) > -_VALUE_RESOLUTION
+            and abs(push[name] - new.parameters[name].neutral)
+            >= MIN_DISTANCE_FRACTION * abs(value - old.parameters[name].neutral)
             for name, value in old_push.items()
         )
 

@@ -4,7 +4,8 @@
   must exceed `min_effect` by a margin, so that repeated estimates near it do not start an alert by chance,
   or else reach it in two consecutive sweeps.
 - It ends when a final verdict no longer has the harm or shows it below `min_effect`, when a limit has removed
-  it, when the pair or the channel leaves the fleet, or when a new goal makes the effect harmless.
+  it, when the pair or the channel leaves the fleet, when the sender leaves the channel's resources, or when
+  a new goal makes the effect harmless.
   A verdict that has not made the harmful push does not end it.
   It restarts if the clearance that has ended it is withdrawn.
 - A growth alert fires from a significant growth until the next significant change. Changes count from the
@@ -24,6 +25,7 @@ from vantra.coordinator.maps.effects import (
     find_channel,
     find_receiver,
     is_above_min_effect,
+    is_channel_reached,
     is_effect_harmful,
 )
 from vantra.fleet.model import Loop
@@ -116,7 +118,8 @@ def _iterate_coupling_alerts(
     removed_harms: Collection[EffectKey],
     now: float,
 ) -> Iterator[Alert]:
-    channel_ids = {channel.id for channel in topology.loops[verdict.receiver].channels}
+    channels = topology.loops[verdict.receiver].channels
+    channel_ids = {x.id for x in channels if is_channel_reached(topology, verdict, x.id)}
     receiver = find_receiver(topology, verdict)
     effects = sorted(verdict.list_effects(), key=lambda effect: abs(effect.effect))
     largest_harms = {(x.channel, x.moment): x for x in effects if is_effect_harmful(receiver, x)}

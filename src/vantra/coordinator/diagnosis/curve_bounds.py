@@ -15,7 +15,7 @@ from vantra.coordinator.maps.effects import SIGNIFICANT_STANDARD_ERRORS
 from vantra.diagnosis.cases import compute_harm
 from vantra.diagnosis.limits import EXCEEDANCE_PROBABILITIES, MIN_EXCESS_FRACTION
 from vantra.fleet.topology import Topology
-from vantra.protocol.diagnoses import ChannelDiagnosis, DiagnosisRecord
+from vantra.protocol.diagnoses import UNDECIDED_REASON, ChannelDiagnosis, DiagnosisRecord
 from vantra.protocol.verdicts import Effect, UndecidedReason, Verdict
 
 # Of a push's distance from neutral. A diagnosis rounds its pushes to levels.
@@ -69,10 +69,39 @@ def has_lower_amplitude(diagnosis: DiagnosisRecord, verdict: Verdict) -> bool:
 
 
 def mark_understated_receivers(topology: Topology, diagnosis: DiagnosisRecord) -> DiagnosisRecord:
-    """The harm may have been smaller only while the diagnosis ran, as it is at some times of day."""
+    """The harm may have been smaller only while the diagnosis ran, as it is at some times of day.
+
+    A verdict of a lower amplitude may lack a harmed channel, which the diagnosis has then not measured.
+    """
     receivers = [x.receiver for x in diagnosis.verdicts if exceeds_curves(topology, diagnosis, x)]
-    reasons = dict.fromkeys(receivers, UndecidedReason.INCONCLUSIVE.value)
-    return replace(diagnosis, incomplete_receivers=diagnosis.incomplete_receivers | reasons)
+    reasons = {x.receiver: UNDECIDED_REASON for x in diagnosis.verdicts if _may_lack_harm(diagnosis, x)}
+    reasons |= diagnosis.incomplete_receivers | dict.fromkeys(receivers, UndecidedReason.INCONCLUSIVE.value)
+    return replace(diagnosis, incomplete_receivers=reasons)
+
+
+def _may_lack_harm(diagnosis: DiagnosisRecord, verdict: Verdict) -> bool:
+    """Return whether a recommended range reaches beyond the pushes of `verdict`."""
+    fraction = verdict.amplitude + PUSH_TOLERANCE_FRACTION
+    return has_lower_amplitude(diagnosis, verdict) and any(
+        abs(end - x.neutral) > fraction * abs(extreme - x.neutral)
+        for x in diagnosis.limits
+        for end, extreme in ((x.low, x.configured_low), (x.high, x.configured_high))
+    )
+
+
+def refutes_limits(diagnosis: DiagnosisRecord, previous: DiagnosisRecord) -> bool:
+    """Return whether `diagnosis` shows that a range of `previous` is too wide, even if it is incomplete."""
+    limits = {x.parameter: x for x in previous.limits}
+    tolerances = {(x.receiver, x.channel, x.moment): x.tolerance for x in previous.channels}
+    for channel in diagnosis.channels:
+        tolerance = tolerances.get((channel.receiver, channel.channel, channel.moment), channel.tolerance)
+        for curve in (x for x in channel.curves if x.parameter in limits):
+            limit = limits[curve.parameter]
+            for point in (x for x in curve.points if limit.low <= x.value <= limit.high):
+                harm = float(compute_harm(channel.goal, np.array(point.effect)))
+                if harm - SIGNIFICANT_STANDARD_ERRORS * point.effect_error > MAX_TOLERANCES * tolerance:
+                    return True
+    return diagnosis.amplitude < previous.amplitude
 
 
 def list_harmed_receivers(diagnosis: DiagnosisRecord) -> set[str]:

@@ -4,7 +4,7 @@ from collections.abc import Iterable, Mapping, Sequence
 
 from msgspec.structs import replace
 
-from vantra.coordinator.diagnosis.curve_bounds import list_harmed_receivers
+from vantra.coordinator.diagnosis.curve_bounds import list_harmed_receivers, refutes_limits
 from vantra.coordinator.diagnosis.side_harms import add_side_harms
 from vantra.coordinator.diagnosis.validity import (
     list_measurable_effects,
@@ -57,12 +57,15 @@ def record_tolerances(diagnosis: DiagnosisRecord, entries: Iterable[DatedToleran
 def should_replace(
     previous: DiagnosisRecord | None, is_previous_outdated: bool, diagnosis: DiagnosisRecord
 ) -> bool:
-    """A diagnosis that was cut short does not replace a current one that protects more receivers."""
+    """A diagnosis that was cut short does not replace a current one that protects more receivers.
+
+    One that refutes the other's limits does, and `retain_protection` keeps it within them.
+    """
     if previous is None or not previous.channels:
         return previous is None or diagnosis.token >= previous.token
     protected = set(previous.receivers) - previous.incomplete_receivers.keys()
     has_loss = not is_previous_outdated and not protected.isdisjoint(diagnosis.incomplete_receivers)
-    return bool(diagnosis.channels) and not has_loss
+    return bool(diagnosis.channels) and (not has_loss or refutes_limits(diagnosis, previous))
 
 
 def list_protected_verdicts(

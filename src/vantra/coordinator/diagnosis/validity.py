@@ -16,9 +16,9 @@ from vantra.coordinator.maps.change_rules import (
 from vantra.coordinator.maps.effects import (
     find_receiver,
     is_above_min_effect,
+    is_channel_reached,
     is_effect_harmful,
     is_harmful,
-    list_shared_resources,
 )
 from vantra.fleet.coverage import list_covering_probes
 from vantra.planning.sweeps.scope import is_candidate_pair
@@ -100,8 +100,7 @@ def list_measurable_effects(fleet: FleetVersion, old: Verdict) -> tuple[Effect, 
 
 def _list_reached_effects(fleet: FleetVersion, old: Verdict) -> list[Effect]:
     """An effect on a channel that the sender cannot reach needs no bound."""
-    sender, receiver = fleet.topology.loops[old.sender], fleet.topology.loops[old.receiver]
-    return [x for x in old.list_effects() if list_shared_resources(sender, receiver, x.channel)]
+    return [x for x in old.list_effects() if is_channel_reached(fleet.topology, old, x.channel)]
 
 
 def is_measurable(fleet: FleetVersion, old: Verdict, effect: Effect) -> bool:

@@ -9,6 +9,7 @@ from vantra.coordinator.maps.effects import (
     find_channel,
     find_receiver,
     is_above_min_effect,
+    is_channel_reached,
     is_effect_harmful,
     list_bounds,
 )
@@ -105,14 +106,18 @@ def _compute_relative_min_effect(topology: Topology, clearance: Verdict, channel
 def is_resolved(topology: Topology, old: Verdict, new: Verdict, converted: Collection[str] = ()) -> bool:
     """Return whether `new` is uncoupled at full amplitude, with a bound below the coupling `old`.
 
-    Every harm must be ruled out, or every effect if none was harmful.
+    Every harm must be ruled out, or every effect if none was harmful, unless the sender cannot reach it.
     """
     effects = list(_group_effects(old).values())
     harms = [effect for effect in effects if is_effect_harmful(topology.loops[old.receiver], effect)]
     return (
         not new.coupled
         and new.amplitude == 1
-        and all(is_effect_ruled_out(topology, effect, old, new, converted) for effect in harms or effects)
+        and all(
+            is_effect_ruled_out(topology, effect, old, new, converted)
+            for effect in harms or effects
+            if is_channel_reached(topology, old, effect.channel)
+        )
     )
 
 

@@ -45,6 +45,12 @@ def list_shared_resources(sender: Loop, receiver: Loop, channel_id: str) -> tupl
     return tuple([resource for resource in resources if resource in sender.resources])
 
 
+def is_channel_reached(topology: Topology, verdict: Verdict, channel_id: str) -> bool:
+    """Return False if the sender has left the channel's resources, so that no bound covers it."""
+    sender = topology.loops.get(verdict.sender)
+    return sender is None or bool(list_shared_resources(sender, topology.loops[verdict.receiver], channel_id))
+
+
 def list_bounds(verdict: Verdict) -> Sequence[ChannelBound | BoundRow]:
     """Return `bounds`, or the single bound of an uncoupled verdict of format 1."""
     if verdict.bounds or verdict.coupled:

@@ -86,7 +86,7 @@ class ReducedAmplitude(msgspec.Struct, frozen=True):
             return loop is not None
         values = compute_push_values(loop, self.amplitude)
         # A later release may append default probes, which must not lift a reduction.
-        return self.push_values == (values if loop.probes else values[: len(self.push_values)])
+        return not has_new_push(values if loop.probes else values[: len(self.push_values)], self.push_values)
 
     def list_violations(self) -> tuple[Violation, ...]:
         """A record of the first release has only the result of its last violation."""
@@ -119,6 +119,11 @@ def _decode_onsets(entry: Entry | None) -> tuple[ViolationOnset, ...]:
 
 def compute_push_values(loop: Loop, amplitude: float) -> tuple[dict[str, float], ...]:
     return tuple(loop.compute_push_values(index, amplitude) for index in range(loop.probe_count))
+
+
+def has_new_push(values: Sequence[dict[str, float]], earlier_values: Sequence[dict[str, float]]) -> bool:
+    """Removed or reordered probes are no new push, because the violating one may remain."""
+    return any(x not in earlier_values for x in values)
 
 
 def _replace_violations(

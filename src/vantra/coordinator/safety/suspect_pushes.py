@@ -10,7 +10,7 @@ import msgspec
 
 from vantra.coordinator.fleet_registry import FleetRegistry
 from vantra.coordinator.replication.peers import PeerMethod, Peers
-from vantra.coordinator.safety.amplitudes import Amplitudes, ViolationOnset, compute_push_values
+from vantra.coordinator.safety.amplitudes import Amplitudes, ViolationOnset, compute_push_values, has_new_push
 from vantra.coordinator.safety.stop_storage import StopStorage
 from vantra.coordinator.tasks import RequestTasks
 from vantra.leasing.rules import compute_push_end
@@ -167,7 +167,9 @@ class SuspectPushes:
                         tuple(x.sender for x in causes if x is not cause),
                     )
                     # New push values end a reduction.
-                    if sender and compute_push_values(sender, cause.amplitude) == cause.push_values:
+                    if sender and not has_new_push(
+                        compute_push_values(sender, cause.amplitude), cause.push_values
+                    ):
                         await self._amplitudes.record_violation(
                             sender, cause.amplitude, report.reporter, others, onset
                         )
