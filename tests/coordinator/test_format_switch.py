@@ -12,8 +12,15 @@ from tests.coordinator.test_trial_logs import build_log, count_log_copies
 from vantra.cluster.store_format import announce_upgrade
 from vantra.coordinator.analysis.trial_logs import TRIAL_LOG_PREFIX
 from vantra.coordinator.membership import election
+from vantra.coordinator.membership.election import may_run_earlier_release
 from vantra.protocol.messages import ReportTrials
-from vantra.store.format import has_current_format
+from vantra.store.format import FORMAT_KEY, FORMAT_VALUE, UPGRADED_NODE_PREFIX, has_current_format
+from vantra.store.interface import Put
+
+
+async def announce_for(cluster, seconds):
+    with suppress(TimeoutError):
+        await asyncio.wait_for(announce_upgrade(cluster.store, "node-2"), seconds)
 
 
 @pytest.mark.parametrize("has_workers", [True, False])
@@ -27,9 +34,25 @@ async def test_format_is_switched_only_when_every_configured_node_is_upgraded(cl
     if has_workers:
         cluster.start_node(2)
     else:
-        await asyncio.wait_for(announce_upgrade(cluster.store, "node-2"), 5)
+        await announce_for(cluster, 5)
     await asyncio.sleep(5 * has_workers)
     assert await has_current_format(cluster.store)
+
+
+@run_on_cluster
+async def test_node_without_workers_counts_for_the_extended_format(cluster):
+    """A restore, or an upgrade from 0.3.0, leaves format 2 without its extension."""
+    await cluster.store.commit([], [Put(FORMAT_KEY, FORMAT_VALUE)])
+    await announce_for(cluster, 10)  # This marker is stale.
+    cluster.start_node(0)
+    cluster.start_node(1)
+    await asyncio.sleep(60)
+    assert await may_run_earlier_release(cluster.store)
+    await announce_for(cluster, 5)
+    assert not await may_run_earlier_release(cluster.store)
+    marker = await cluster.store.get(UPGRADED_NODE_PREFIX + "node-2")
+    await announce_for(cluster, 5)
+    assert await cluster.store.get(marker.key) == marker
 
 
 @run_on_cluster
@@ -57,8 +80,7 @@ async def test_round_that_began_beside_an_old_node_keeps_its_trial_logs_in_etcd(
 
 @run_on_cluster
 async def test_format_stays_after_a_node_without_workers_was_rolled_back(cluster):
-    with suppress(TimeoutError):
-        await asyncio.wait_for(announce_upgrade(cluster.store, "node-2"), 10)
+    await announce_for(cluster, 10)
     cluster.start_node(0)
     cluster.start_node(1)
     await asyncio.sleep(60)

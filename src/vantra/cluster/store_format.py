@@ -27,14 +27,14 @@ async def read_format(store: Store, revision: int = 0) -> bytes | None:
 
 
 async def announce_upgrade(store: Store, node_name: str) -> None:
-    """Renew the node's marker until the format changes, so that a rollback leaves it stale."""
+    """Renew the node's marker whenever the leader waits for it, so that a rollback leaves it stale."""
     while True:
         with suppress(StoreError):
-            entry = await store.get(FORMAT_KEY)
-            if entry and entry.value != FIRST_FORMAT_VALUE:
-                return
-            guard = Compare(FORMAT_KEY, entry.revision if entry else 0)
-            await store.commit([guard], [Put(UPGRADED_NODE_PREFIX + node_name, b"")])
+            entry, extension = await store.get_many([FORMAT_KEY, EXTENDED_FORMAT_KEY])
+            stored_format = entry.value if entry else FIRST_FORMAT_VALUE
+            if stored_format == FIRST_FORMAT_VALUE or (stored_format == FORMAT_VALUE and not extension):
+                guard = Compare(FORMAT_KEY, entry.revision if entry else 0)
+                await store.commit([guard], [Put(UPGRADED_NODE_PREFIX + node_name, b"")])
         await asyncio.sleep(UPGRADE_RENEWAL_SECONDS)
 
 

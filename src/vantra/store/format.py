@@ -13,7 +13,8 @@ FIRST_FORMAT_VALUE = b"1"
 # Exists while every node is known to be of a release with further default probes and with agents' hold caps.
 EXTENDED_FORMAT_KEY = FORMAT_KEY + "/extended"
 RESTORING = b"restoring"  # The value of `FORMAT_KEY` until a restore is complete.
-# By node name: renewed in format 1 by an upgraded node that has no worker, and so no heartbeat.
+# By node name: renewed by an upgraded node that has no worker, and so no heartbeat, while the store has
+# format 1 or lacks `EXTENDED_FORMAT_KEY`.
 UPGRADED_NODE_PREFIX = "cluster/upgraded/"
 UPGRADE_RENEWAL_SECONDS = 1.0  # Event-loop time.
 # Nodes of format 1 save readings below this prefix.

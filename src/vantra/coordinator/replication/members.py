@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import math
+from collections.abc import Collection
 from contextlib import suppress
 
 from vantra.coordinator.membership.election import CoordinatorRole, Election, Leadership
@@ -68,34 +69,36 @@ class Members:
             await self._store.commit([fence], [Put(MEMBERS_KEY, _NAMES_CODEC.encode(names))])
         if len(current) == len(heartbeats) and self._format.values.get("") in (None, FIRST_FORMAT_VALUE):
             await self._switch_format(fence, names)
-        elif writes := self._list_extension_writes():
+        elif writes := await self._list_extension_writes():
             await self._store.commit([fence], writes)
 
-    def _list_extension_writes(self) -> list[Put | Delete]:
+    async def _list_extension_writes(self) -> list[Put | Delete]:
         """Record that every configured node has the extended format, or that one has been rolled back."""
         heartbeats = self._election.heartbeats.values()
         is_recorded = EXTENDED_FORMAT_KEY.removeprefix(FORMAT_KEY) in self._format.values
         if not all(heartbeat.has_extended_format for heartbeat in heartbeats):
             return [Delete(EXTENDED_FORMAT_KEY)] if is_recorded else []
-        is_complete = {heartbeat.node_name for heartbeat in heartbeats}.issuperset(self._peers.node_names)
-        return [Put(EXTENDED_FORMAT_KEY, b"")] if is_complete and not is_recorded else []
+        if is_recorded or not await self._are_others_upgraded({x.node_name for x in heartbeats}):
+            return []
+        return [Put(EXTENDED_FORMAT_KEY, b"")]
 
     async def _switch_format(self, fence: Compare, live_names: list[str]) -> None:
         """A configured node that is not known to be upgraded may return with its old release."""
         guard = Compare(FORMAT_KEY, self._format.revisions.get("", 0))
-        keys = [UPGRADED_NODE_PREFIX + name for name in self._peers.node_names if name not in live_names]
-        if keys and not await self._are_markers_renewed(keys):
+        if not await self._are_others_upgraded(live_names):
             return
         writes: list[Put | Delete] = [
             Put(FORMAT_KEY, FORMAT_VALUE),
             Delete(UPGRADED_NODE_PREFIX, is_prefix=True),
-            *self._list_extension_writes(),
+            *await self._list_extension_writes(),
         ]
         if await self._store.commit([fence, guard], writes):
             logger.info("Every node is upgraded, so the store now has format %d", FORMAT_VERSION)
 
-    async def _are_markers_renewed(self, keys: list[str]) -> bool:
-        """Return whether each marker has changed since a read of the last few renewal intervals."""
+    async def _are_others_upgraded(self, live_names: Collection[str]) -> bool:
+        """Return whether each other node's marker has changed within the last few renewal intervals."""
+        if not (keys := [UPGRADED_NODE_PREFIX + x for x in self._peers.node_names if x not in live_names]):
+            return True
         now = asyncio.get_running_loop().time()
         revisions = {entry.key: entry.revision for entry in await self._store.get_many(keys) if entry}
         if now > self._marker_deadline:
