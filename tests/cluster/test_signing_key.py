@@ -8,7 +8,7 @@ import pytest
 
 from tests.cluster.harness import create_node_cluster, run_vantra, wait_until
 from vantra.api.client import ApiClient
-from vantra.api.credentials import Role, generate_signing_key, issue_credential
+from vantra.api.credentials import CredentialError, Role, generate_signing_key, issue_credential
 from vantra.api.errors import ApiError
 from vantra.api.signing_keys import CLUSTER_DIGEST_KEY, NODE_DIGEST_PREFIX
 from vantra.cluster.backup import load_backup, write_backup
@@ -96,6 +96,25 @@ async def test_rolled_back_node_does_not_bring_its_key_to_a_restored_store(tmp_p
             await rolled_back_key.check_key(restored_store)
         (config.directory / "signing.key").write_text(generate_signing_key())
         await NodeKey(config, False).check_key(restored_store)
+
+
+async def test_damaged_key_is_no_replacement(tmp_path):
+    async with create_node_cluster(tmp_path, node_count=1) as cluster:
+        (config,) = cluster.configs
+        config.data_directory.mkdir(parents=True, exist_ok=True)
+        await NodeKey(config, False).register_key(MemoryStore())
+        path = config.directory / "signing.key"
+        key = path.read_bytes()
+        flipped_keys = [(int.from_bytes(key) ^ (1 << x)).to_bytes(len(key)) for x in range(8 * len(key))]
+        for content in (bytes(len(key)), key[:8] + bytes(len(key) - 8), *flipped_keys):
+            if content.strip() != key.strip():  # The line's end can become other white space.
+                path.write_bytes(content)
+                with pytest.raises(ClusterError, match="copy it from another node"):
+                    NodeKey(config, False)
+        path.write_text(f"{generate_signing_key()}\n{generate_signing_key()}\n")  # As openssl wraps it.
+        assert NodeKey(config, False).can_replace_key
+    with pytest.raises(CredentialError, match="zero byte"):
+        issue_credential("\0" * 32, Role.OPERATOR, "test")
 
 
 async def test_key_of_a_restored_backup_is_refused_once_the_cluster_has_another(tmp_path):

@@ -72,6 +72,8 @@ def validate_signing_key(signing_key: str) -> None:
         raise CredentialError(
             f"signing_key must have at least {MIN_SIGNING_KEY_LENGTH} characters, got {len(signing_key)}"
         )
+    if "\0" in signing_key:
+        raise CredentialError("signing_key has a zero byte, so its file is damaged")
 
 
 def _build_credential_id(role: Role, subject: str, nonce: str) -> str:

@@ -2,6 +2,7 @@
 
 import ipaddress
 import ssl
+from contextlib import suppress
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -158,10 +159,10 @@ class NodeConfig(msgspec.Struct, frozen=True):
 
     def read_signing_key(self) -> str:
         path = self.directory / SIGNING_KEY_FILE
-        try:
-            return path.read_text().strip()
-        except UnicodeDecodeError:
-            raise ClusterError(f"{path} is damaged; copy it from another node") from None
+        with suppress(UnicodeDecodeError):
+            if "\0" not in (signing_key := path.read_text().strip()):
+                return signing_key
+        raise ClusterError(f"{path} is damaged; copy it from another node")
 
     def create_etcd_context(self) -> ssl.SSLContext | None:
         return create_mutual_context(self.etcd_tls) if self.etcd_tls else None

@@ -9,7 +9,7 @@ The key that it last ran with is not new, even to a store that a restore has lef
 import asyncio
 import hashlib
 import logging
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 
 from vantra.api import signing_keys
@@ -26,6 +26,7 @@ from vantra.files import read_replaceable_file, write_atomically
 from vantra.store.interface import Compare, Put, Store, StoreError
 
 REGISTRATION_INTERVAL_SECONDS = 1.0
+MAX_CHECKED_KEY_BYTES = 1024  # The search for a flipped bit takes quadratic time.
 
 logger = logging.getLogger(__name__)
 
@@ -42,6 +43,13 @@ def replace_signing_key(config: NodeConfig) -> None:
     write_atomically(config.directory / SIGNING_KEY_FILE, f"{generate_signing_key()}\n".encode())
 
 
+def _iterate_flipped_digests(content: bytes) -> Iterator[str]:
+    """Yield the digest of each key whose file differs from `content` in one bit."""
+    for index in range(8 * len(content)):
+        flipped = (int.from_bytes(content) ^ (1 << index)).to_bytes(len(content))
+        yield signing_keys.compute_key_digest(flipped.decode(errors="replace").strip())
+
+
 class NodeKey:
     """The signing key with which a node started."""
 
@@ -55,6 +63,11 @@ class NodeKey:
         saved_record = read_replaceable_file(self._record_path)
         self._is_recorded = saved_record == self._record
         has_only_new_key = saved_record.startswith(certificate_digest) and not self._is_recorded
+        path = config.directory / SIGNING_KEY_FILE
+        if has_only_new_key and not is_new_key:
+            saved_digest = saved_record.removeprefix(certificate_digest).decode(errors="replace")
+            if saved_digest in _iterate_flipped_digests(path.read_bytes()[:MAX_CHECKED_KEY_BYTES]):
+                raise ClusterError(f"{path} has a flipped bit; copy it from another node")
         self.can_replace_key = is_new_key or has_only_new_key
         # The operator's assertion must outlast a restart before a majority has the key.
         self._pending_record = certificate_digest if is_new_key and not has_only_new_key else None
