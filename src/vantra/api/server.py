@@ -1,7 +1,7 @@
 """One worker process: a coordinator and its HTTP server.
 
 `python -m vantra.api.server` reads `ServerSettings` as one line of JSON from stdin, which keeps the
-signing key out of the process list. It exits on SIGTERM, SIGINT or the end of stdin.
+signing key out of the process list. It exits on SIGTERM, SIGINT or the end of stdin, and after a restore.
 """
 
 import asyncio
@@ -47,6 +47,7 @@ from vantra.clock import MonotonicClock
 from vantra.coordinator.analysis.process import AnalysisProcess, Priority
 from vantra.coordinator.child_process import hide_main_module
 from vantra.coordinator.membership.election import CoordinatorRole
+from vantra.coordinator.membership.epochs import wait_for_next_epoch
 from vantra.coordinator.membership.wall_clock_vote import WallClockVote
 from vantra.coordinator.node import Coordinator
 from vantra.coordinator.safety.stop_storage import DirectoryStopStorage
@@ -202,7 +203,24 @@ async def _run_worker(settings: ServerSettings) -> None:
         event_loop.add_signal_handler(signal_number, should_exit.set)
     event_loop.add_reader(sys.stdin, should_exit.set)
     etcd_context = settings.etcd_tls.create_context(ssl.Purpose.SERVER_AUTH) if settings.etcd_tls else None
-    store = EtcdStore(settings.etcd_endpoints, etcd_context, progress_seconds=settings.etcd_progress_seconds)
+
+    def exit_after_restore() -> None:
+        """A worker that was paused or cut off during a restore has the state of the earlier history."""
+        if not should_exit.is_set():
+            logger.warning("The store was restored while this worker ran, so the worker restarts")
+            should_exit.set()
+
+    async def monitor_epoch() -> None:
+        await wait_for_next_epoch(store)  # An existing etcd keeps its cluster id.
+        exit_after_restore()
+
+    store = EtcdStore(
+        settings.etcd_endpoints,
+        etcd_context,
+        progress_seconds=settings.etcd_progress_seconds,
+        on_other_cluster=exit_after_restore,
+    )
+    epoch_monitor = asyncio.create_task(monitor_epoch())
     try:
         async with open_worker(
             settings,
@@ -213,6 +231,7 @@ async def _run_worker(settings: ServerSettings) -> None:
             event_loop.remove_reader(sys.stdin)
             logger.info("Stopping")
     finally:
+        epoch_monitor.cancel()
         await store.close()
 
 

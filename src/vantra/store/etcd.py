@@ -6,7 +6,7 @@ after a pause while any member is older than 3.4.42, 3.5.28 or 3.6.9 (etcd issue
 
 import asyncio
 import ssl
-from collections.abc import AsyncGenerator, AsyncIterator, Mapping, Sequence
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Mapping, Sequence
 from contextlib import aclosing, suppress
 from typing import TypeVar
 
@@ -105,6 +105,7 @@ class EtcdStore:
 
     Uses `endpoints[0]` whenever it has a quorum and is not slow. `progress_seconds` is the members' interval
     between progress notifications; a watch that is silent for three intervals reconnects.
+    With `on_other_cluster`, a reply with another cluster id than the first is refused, and calls it.
     """
 
     def __init__(
@@ -114,6 +115,7 @@ class EtcdStore:
         *,
         namespace: str = DEFAULT_NAMESPACE,
         progress_seconds: float = DEFAULT_PROGRESS_SECONDS,
+        on_other_cluster: Callable[[], None] | None = None,
     ) -> None:
         if not namespace:
             raise ValueError("namespace must not be empty")
@@ -122,7 +124,7 @@ class EtcdStore:
         self._null_write = {"request_delete_range": {"key": self._namespace + _UNUSED_KEY_SUFFIX}}
         self._progress_seconds = progress_seconds
         self._gateway = EtcdGateway(ssl_context)
-        self._selector = EndpointSelector(self._gateway, endpoints, self._namespace)
+        self._selector = EndpointSelector(self._gateway, endpoints, self._namespace, on_other_cluster)
         # A write never waits behind reads, for a connection or for a slot.
         self._write_gateway = EtcdGateway(ssl_context)
         self._read_slots = asyncio.Semaphore(MAX_CONCURRENT_REQUESTS)

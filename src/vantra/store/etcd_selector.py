@@ -28,12 +28,20 @@ async def probe_member(gateway: EtcdGateway, endpoint: str, key: bytes = b"\0") 
 class EndpointSelector:
     """Probes the selected member in the background, because a watch on a paused member hangs silently."""
 
-    def __init__(self, gateway: EtcdGateway, endpoints: Sequence[str], probe_key: bytes) -> None:
+    def __init__(
+        self,
+        gateway: EtcdGateway,
+        endpoints: Sequence[str],
+        probe_key: bytes,
+        on_other_cluster: Callable[[], None] | None = None,
+    ) -> None:
         if not endpoints:
             raise ValueError("endpoints must contain at least one etcd URL")
         self.highest_revision = 0
         self.change_callbacks: set[Callable[[], None]] = set()
         self._raft_term = 0
+        self._cluster_id = 0
+        self._on_other_cluster = on_other_cluster
         self._request_timeouts: dict[asyncio.Timeout, str] = {}  # With the endpoint.
         self._write_timeouts: dict[asyncio.Timeout, str] = {}
         self._gateway = gateway
@@ -91,6 +99,10 @@ class EndpointSelector:
 
     def record_header(self, endpoint: str, header: ReplyHeader, minimum_revision: int) -> None:
         """Refuse a reply below `minimum_revision`, the highest one seen before its request was sent."""
+        self._cluster_id = self._cluster_id or header.cluster_id
+        if self._on_other_cluster and header.cluster_id not in (0, self._cluster_id):
+            self._on_other_cluster()
+            raise StoreUnavailableError(f"etcd at {endpoint} belongs to another cluster, as after a restore")
         if header.revision < minimum_revision:
             raise StoreUnavailableError(
                 f"etcd at {endpoint} answered at revision {header.revision}, "

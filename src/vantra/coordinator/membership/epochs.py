@@ -1,11 +1,15 @@
 """The id of the token epoch, which identifies a store's data: each restore starts a higher one."""
 
+import asyncio
+from contextlib import suppress
+
 from vantra.coordinator.membership.election import EPOCH_CODEC, EPOCH_KEY
 from vantra.store.codec import StoredFormatError
 from vantra.store.format import FORMAT_KEY, RESTORING
-from vantra.store.interface import Store
+from vantra.store.interface import Store, StoreError
 
 EPOCH_ID_KEYS = (FORMAT_KEY, EPOCH_KEY)
+EPOCH_CHECK_SECONDS = 1.0
 
 
 def decode_epoch_id(format_value: bytes | None, epoch_value: bytes | None) -> int:
@@ -18,6 +22,17 @@ def decode_epoch_id(format_value: bytes | None, epoch_value: bytes | None) -> in
 
 async def load_epoch_id(store: Store) -> int:
     return decode_epoch_id(*(entry.value if entry else None for entry in await store.get_many(EPOCH_ID_KEYS)))
+
+
+async def wait_for_next_epoch(store: Store) -> None:
+    """Return once a restore has replaced the epoch. A watch could not follow that: revisions may restart."""
+    first_id = 0
+    while True:
+        with suppress(StoreError):
+            epoch_id = await load_epoch_id(store)
+            if (first_id := first_id or epoch_id) and epoch_id not in (0, first_id):
+                return
+        await asyncio.sleep(EPOCH_CHECK_SECONDS)
 
 
 class EpochCache:
