@@ -40,6 +40,18 @@ async def test_violation_that_outlasts_the_push_binds_only_its_sweep(cluster, re
     assert await read_next_sweep_amplitudes(cluster.nodes[2]) == expected
 
 
+@run_on_cluster
+async def test_violation_within_the_declared_lag_bound_has_no_outside_cause(cluster, monkeypatch):
+    channel = replace(MONITOR.channels[0], max_lag_seconds=6 * TRIAL_SECONDS)
+    monkeypatch.setattr("tests.coordinator.test_guardrails.MONITOR", replace(MONITOR, channels=(channel,)))
+    monitor, sender, _ = await start_pushes(cluster)
+    for _ in range(6):
+        monitor.send_message(GuardrailViolation("temperature", 51, 0))
+        await sender.release_lease(cluster.plan.experiments[0], None, void_reason=VoidReason.GUARDRAIL)
+        await asyncio.sleep(TRIAL_SECONDS)
+    assert await read_next_sweep_amplitudes(cluster.nodes[2]) == {"a": 0.5}
+
+
 async def record_violation(node, amplitude, reporter, /, effect, **fields):
     await node.amplitudes.record_violation(node.fleets.topology.loops["b"], amplitude)
     await node.amplitudes.record_violation(node.fleets.topology.loops["b"], amplitude, reporter)
@@ -63,6 +75,21 @@ async def test_violation_at_an_uncoupled_loop_is_forgotten_unless_it_recurs(clus
     assert await read_next_sweep_amplitudes(node) == {"b": 0.5}
     await record_violation(node, 0.5, "c", effect=0.0)
     assert await read_next_sweep_amplitudes(node) == {"b": 0.25}
+
+
+@pytest.mark.parametrize(
+    ("amplitudes", "effect", "expected"),
+    [([0.06], 0.0, {}), ([0.06], 5.0, {"b": 0.03}), ([0.5], 0.0, {"b": 0.25}), ([1, 0.06], 0.0, {"b": 0.03})],
+)
+@run_on_cluster
+async def test_earlier_clearance_lifts_only_a_stop_by_a_small_push(cluster, amplitudes, effect, expected):
+    await cluster.start_fleet()
+    node = cluster.nodes[0]
+    await save_verdict(node, "c", effect)
+    await asyncio.sleep(1)
+    for amplitude in amplitudes:
+        await node.amplitudes.record_violation(node.fleets.topology.loops["b"], amplitude, "c")
+    assert await read_next_sweep_amplitudes(node) == expected
 
 
 @run_on_cluster

@@ -20,6 +20,7 @@ from vantra.coordinator.safety.guardrail_margins import compute_safe_amplitude
 from vantra.coordinator.tasks import Observable
 from vantra.fleet.model import Loop
 from vantra.fleet.topology import Topology
+from vantra.planning.sweeps.rules import MIN_AMPLITUDE
 from vantra.protocol.sweeps import ConflictError
 from vantra.protocol.verdicts import Verdict
 from vantra.store.codec import Codec, StoredFormatError
@@ -124,6 +125,10 @@ def compute_push_values(loop: Loop, amplitude: float) -> tuple[dict[str, float],
 def has_new_push(values: Sequence[dict[str, float]], earlier_values: Sequence[dict[str, float]]) -> bool:
     """Removed or reordered probes are no new push, because the violating one may remain."""
     return any(x not in earlier_values for x in values)
+
+
+def _is_wide_clearance(verdict: Verdict) -> bool:
+    return not (verdict.coupled or verdict.is_withdrawn) and verdict.amplitude >= REDUCTION_FACTOR
 
 
 def _replace_violations(
@@ -304,10 +309,13 @@ class Amplitudes(Observable[[str]]):
         sender, reporter = topology.loops[record.loop], topology.loops.get(violation.reporter or "")
         if reporter is None:
             return 0.0
+        # After a violation at a small push of a diagnosis, no sweep pushes the sender for a new verdict.
+        is_stopped = all(x.compute_reduced_amplitude() < MIN_AMPLITUDE for x in record.violations)
         amplitudes = (
             compute_safe_amplitude(verdict, sender, reporter, violation.amplitude)
             for verdict in await self._load_verdicts(reporter.id)
-            if verdict.sender == sender.id and verdict.decided_at >= record.reduced_at
+            if verdict.sender == sender.id
+            and (verdict.decided_at >= record.reduced_at or (is_stopped and _is_wide_clearance(verdict)))
         )
         return max(amplitudes, default=0.0)
 

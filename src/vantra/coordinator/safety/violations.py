@@ -159,7 +159,7 @@ class ViolationRecorder:
             _, effect_end = self._finished_rounds.get(round_id, (None, 0.0))
             is_running = self._plans.get_round(round_id) or self._clock.get_time() < effect_end
             if senders and is_running and self._is_current(loop_id, alarm.end):
-                report = self._build_report(key, self._clock.get_time(), RECOVERY_TRIALS)
+                report = self._build_report(key, self._clock.get_time(), RECOVERY_TRIALS, uses_lag_bound=True)
                 check = partial(self._check_outside_cause, report, senders)
                 self._tasks.start_task(retry_store_errors(check, self._timing.retry_seconds))
             if (
@@ -177,12 +177,20 @@ class ViolationRecorder:
         read_at = alarm_end - compute_report_timeout(trial_seconds, self._clock.speed)
         return self._clock.get_time() - read_at <= REPORT_TRIALS * trial_seconds
 
-    def _build_report(self, key: ChannelKey, time: float, extra_trial_count: int) -> ViolationReport:
-        """Return the experiments that can act on the channel at `time`, if their leases say so too."""
+    def _build_report(
+        self, key: ChannelKey, time: float, extra_trial_count: int, uses_lag_bound: bool = False
+    ) -> ViolationReport:
+        """Return the experiments that can act on the channel at `time`, if their leases say so too.
+
+        With `uses_lag_bound`, that includes the slowest response that `max_lag_seconds` allows for.
+        """
         topology, (loop_id, channel_index) = self._plans.fleets.topology, key
         if (loop := topology.loops.get(loop_id)) is None:
             return ViolationReport(loop_id, time, ())
         since = time - compute_effect_delay(loop, topology.settings, extra_trial_count)
+        if uses_lag_bound:
+            excesses = ((x.max_lag_seconds or 0.0) - x.lag_seconds for x in loop.channels if x.has_guardrail)
+            since -= DELAYED_EFFECT_TIME_CONSTANTS * max([0.0, *excesses])
         resources = set(list_guarded_resources(loop, channel_index))
         suspects: dict[str, SuspectPush] = {}
         for name, sender, amplitude, start, end in self._iterate_pushes(loop_id, resources, since):
