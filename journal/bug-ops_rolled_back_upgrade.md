@@ -11,7 +11,7 @@ upgraded node stops, it requests a retest of one open pair of each receiver that
 
 **A second cause.** Then 2 of 7 runs still had the four pairs of one receiver open after 100 s. f012e28 has to measure that receiver's lag again, and does so only
 while the loop pushes. If all of its pairs as a sender were decided, it never pushed, and f012e28 fell back on a lag bound of 120 s. In a full sweep, the retest therefore
-includes one pair of each such sender. With the rollback timed for that state, 2 of 3 sweeps stalled before, and 0 of 3 afterwards.
+includes one pair of each such sender. With the rollback timed for that state, 2 of 3 sweeps stalled before, and 0 of 6 afterwards.
 
 **Rejected.** Writing the old demands and tests would need a copy of the old detector, and tests of the wrong shape could make it clear pairs without evidence.
 A standing request for a retest would also fire during an ordinary upgrade, and refund budgets.

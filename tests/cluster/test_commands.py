@@ -3,6 +3,8 @@
 import json
 import socket
 import ssl
+import subprocess
+import sys
 from contextlib import AsyncExitStack, suppress
 
 import aiohttp
@@ -174,3 +176,9 @@ async def test_node_uses_existing_etcd(tmp_path):
             assert exit_code == 1 and message in output
         assert (await run_vantra("restore", "--credentials=keep", directory, tmp_path / "backup"))[0] == 0
         await cluster.check_acknowledged_keys(0)
+
+
+def test_supervisor_imports_no_numerical_library():
+    """They would delay etcd and the workers by a second at each start."""
+    code = "import sys, vantra.cluster.node; sys.exit('numpy' in sys.modules)"
+    assert subprocess.run([sys.executable, "-c", code]).returncode == 0

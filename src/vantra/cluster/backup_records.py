@@ -8,8 +8,6 @@ from vantra.store.codec import StoredFormatError
 from vantra.store.fleets import FleetRepository
 from vantra.store.interface import Put
 from vantra.store.memory import MemoryStore
-from vantra.store.rounds import RoundRepository
-from vantra.store.sweeps import SweepRepository
 
 _PREFIXES = ("fleet", "round", "sweep/control", "sweep/fallback/")
 
@@ -20,6 +18,10 @@ def is_essential_key(key: str) -> bool:
 
 async def verify_essential_records(puts: Iterable[Put]) -> None:
     """Raise `ClusterError` if one is corrupt. `puts` has every key for which `is_essential_key` is true."""
+    # These import SciPy and Numba, which would delay each start of a node by a second.
+    from vantra.store.rounds import RoundRepository
+    from vantra.store.sweeps import SweepRepository
+
     store = MemoryStore()
     for put in puts:
         await store.commit([], [put])

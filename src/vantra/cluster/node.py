@@ -29,7 +29,6 @@ from vantra.cluster.etcd.reports import ReportExchange
 from vantra.cluster.key_rotation import NodeKey
 from vantra.cluster.process import ManagedProcess
 from vantra.cluster.restored_hosts import monitor_restored_hosts
-from vantra.cluster.rollback import prepare_rollback
 from vantra.cluster.store_format import READABLE_FORMATS, announce_upgrade, initialize_format, read_format
 from vantra.coordinator.membership.election import CoordinatorRole
 from vantra.files import write_atomically
@@ -102,7 +101,7 @@ async def run_node(
                 task.cancel()
                 await asyncio.wait([task])
                 if task is tasks[-1] and had_first_format.is_set():
-                    await prepare_rollback(config)
+                    await _import_rollback()(config)
     except ExceptionGroup as errors:  # Before Python 3.11.4, `except*` wraps what it raises in a group.
         if not all(isinstance(error, ClusterError | OSError) for error in errors.exceptions):
             raise
@@ -175,10 +174,19 @@ async def _prepare_store(
             is_initialized.set()
         async with asyncio.TaskGroup() as group:
             group.create_task(key.register_key(store))
+            if had_first_format.is_set():  # Before the stop, a rollback may replace the installed files.
+                group.create_task(asyncio.to_thread(_import_rollback))
             if worker_count == 0:
                 group.create_task(announce_upgrade(store, config.name))
     finally:
         await store.close()
+
+
+def _import_rollback() -> Callable[[NodeConfig], Coroutine[Any, Any, None]]:
+    """Only format 1 needs it, and its imports of SciPy and Numba take a second."""
+    from vantra.cluster.rollback import prepare_rollback
+
+    return prepare_rollback
 
 
 def _allows_initialization(config: NodeConfig, report: NodeReport) -> bool:
