@@ -181,6 +181,26 @@ def test_fence_refuses_superseded_revoked_and_expired_tokens():
     assert fence.revoke_token(8) == {"setpoint": NEUTRAL}
 
 
+@pytest.mark.parametrize("failure_time", [5, 10])
+def test_fence_ends_a_push_only_with_a_write_that_succeeds(failure_time):
+    fence, neutral = ActuatorFence({"setpoint": NEUTRAL}), Actuation({"setpoint": NEUTRAL})
+    push = Actuation({"setpoint": HIGH}, 5, 10)
+    with fence.track_write(push, 0):
+        assert fence.state.is_pushing
+    with pytest.raises(OSError, match="offline"), fence.track_write(neutral, failure_time):
+        raise OSError("the actuator is offline")
+    assert fence.deadline == 10
+    assert ActuatorFence(neutral, fence.state).deadline == -math.inf
+    with fence.track_write(neutral, 11):
+        assert fence.state.is_pushing  # The server may crash before its write.
+    assert (fence.deadline, fence.state.is_pushing) == (math.inf, False)
+    with pytest.raises(WriteRejectedError), fence.track_write(push, 12):
+        pytest.fail("the expired token was admitted")
+    with pytest.raises(OSError, match="offline"), fence.track_write(Actuation({"setpoint": TUNED}), 13):
+        raise OSError("the actuator is offline")
+    assert fence.deadline == math.inf
+
+
 @use_virtual_time
 async def test_watchdog_starts_no_hold_while_only_a_proof_is_outstanding():
     harness = await start_push(replace(LOOP, max_apply_seconds=60))

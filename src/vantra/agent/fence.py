@@ -1,7 +1,8 @@
 """Token and deadline checks for the server of a fenced actuator. No I/O; time is passed in."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
 
 import msgspec
 
@@ -23,14 +24,26 @@ class FenceState(msgspec.Struct, frozen=True):
 class ActuatorFence:
     """Decides which writes one actuator accepts, and when it reverts to neutral.
 
-    Under one lock, the server calls `admit_write` before each write, and `expire_push` at
-    `deadline`. A push that was in force in a restored `state` expires at once.
+    Under one lock, the server makes each write inside `track_write`, and writes neutral from `deadline` on
+    until that succeeds. A push that was in force in a restored `state` expires at once.
+    `admit_write` and `expire_push` suffice for an actuator whose writes cannot fail.
     """
 
     def __init__(self, neutral: Mapping[str, float], state: FenceState | None = None) -> None:
         self._neutral = dict(neutral)
         self.state = state or FenceState()
         self.deadline = -math.inf if self.state.is_pushing else math.inf
+
+    @contextmanager
+    def track_write(self, actuation: Actuation, now: float) -> Iterator[None]:
+        """Like `admit_write`, but a push ends only once the block that applies `actuation` has succeeded."""
+        deadline = self.deadline
+        self.admit_write(actuation, now)
+        admitted = self.state, self.deadline
+        if deadline < math.inf and not self.state.is_pushing:
+            self.state, self.deadline = msgspec.structs.replace(self.state, is_pushing=True), deadline
+        yield
+        self.state, self.deadline = admitted
 
     def admit_write(self, actuation: Actuation, now: float) -> None:
         """Record `actuation`, which the caller then applies, or raise `WriteRejectedError`."""
