@@ -8,6 +8,7 @@ import pytest
 from tests.agent.harness import get_time
 from tests.coordinator.sweep_harness import SweepHarness, build_loop
 from vantra import DatedReading
+from vantra.agent.sampling import MAX_ROWS_PER_TRIAL, Sample, SampleLog
 from vantra.fleet.model import Channel
 from vantra.simulation.virtual import loop_host
 from vantra.simulation.virtual.agent import VirtualAgent
@@ -41,3 +42,14 @@ def test_channel_gets_its_verdicts(target_count, scrape_seconds, max_lag_seconds
     async def run_test():
         await harness.finish_sweep()
         await harness.assert_complete_map()
+
+
+def test_reads_after_a_hold_do_not_raise_its_number_of_rows():
+    channel_ids, read_count, delay = "abcdef", 50, 6
+    samples = SampleLog(tuple(map(Channel, channel_ids)))
+    for time in range(1, read_count + delay + 1):
+        values = {x: DatedReading(1.0, time - delay - index / 6, time) for index, x in enumerate(channel_ids)}
+        samples.append_sample(Sample(time, 0.0, values, origin=0.0))
+    times, _, readings = samples.list_columns(read_count, includes_later_reads=True)
+    assert len(times) <= MAX_ROWS_PER_TRIAL * read_count
+    assert all(sum(value == 1 for value in column) == read_count for column in readings.values())

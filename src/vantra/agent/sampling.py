@@ -99,9 +99,10 @@ class SampleLog:
         columns = times, errors, dict(zip(self._missing_values, values, strict=True))
         if not self._dated_readings or not times:
             return columns
+        max_row_count = MAX_ROWS_PER_TRIAL * max(self.count_samples(end), 1)
         end = min(end, times[-1])
         measurements = [m for m in self._iterate_measurements(*columns) if self._origin < m.time <= end]
-        return _tabulate_measurements(measurements, self._missing_values, MAX_ROWS_PER_TRIAL * len(times))
+        return _tabulate_measurements(measurements, self._missing_values, max_row_count)
 
     def _iterate_measurements(
         self, times: list[float], errors: list[float], values: dict[str, list[float]]
