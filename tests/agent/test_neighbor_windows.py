@@ -11,6 +11,7 @@ from tests.agent.harness import (
     PULSE_END,
     PULSE_START,
     SERVICE_OFFSET,
+    SETTINGS,
     sleep_until,
     start_harness,
     use_virtual_time,
@@ -51,7 +52,9 @@ async def test_trial_is_disturbed_until_the_sender_is_back_at_neutral(cancel_tim
     if cancel_time:
         await sleep_until(cancel_time)
         harness.service.send_message(CancelRound(1))
-    end = (cancel_time or PULSE_END) + dwell_seconds + RAMP_SECONDS
+    # A sender without a connection misses the cancellation, and pushes until its lease is about to expire.
+    fall_time = cancel_time + SETTINGS.lease_seconds - TRIAL_SECONDS / 2 if cancel_time else PULSE_END
+    end = fall_time + dwell_seconds + RAMP_SECONDS
     assert await list_disturbances(harness.agent, [end, end + 2 * TRIAL_SECONDS + 1]) == [True, False]
 
 

@@ -46,12 +46,13 @@ class NeighborPushes:
         self._windows = merged
 
     def cancel_round(self, round_id: int) -> None:
-        """Drop what remains of the round after its senders have had one trial to stop, and time to return.
+        """Drop what remains of the round after its leases have expired, and its senders have returned.
 
+        A sender without a connection misses the cancellation, and pushes as planned until then.
         A loop with a guardrail keeps the current window, because a dwell time may prolong that push.
         """
         configuration = self._context.configuration
-        limit = self._context.service_time + configuration.settings.trial_seconds
+        limit = self._context.service_time + configuration.settings.lease_seconds
         return_seconds = self._return_seconds.get(round_id, 0.0)
         latest_end = math.inf if configuration.guardrails else limit + return_seconds
         windows = self._by_round.get(round_id, ())
