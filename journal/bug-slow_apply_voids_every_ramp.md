@@ -8,6 +8,8 @@
 
 A seeded property test draws slew and dwell limits, steps, rounding, read-back offsets, slow calls, hold parameters, a controller, a fence, a watchdog and dated readings, with one of 11 events at any moment. It found four more defects, all fixed: a step that missed the grid by a rounding error; a fence that jumped while a replacement waited for its dwell time; a hold near its cap that was ended during the last ramp back; and [an offset in the amplitude](bug-restore_drifts_with_readback_offset.md).
 
-**Cost.** A slow actuator gets fewer and larger steps, of up to 0.7 trials' change.
+**Cost.** A slow actuator gets fewer and larger steps: up to 0.4 trials' change with writes of up to 0.3 trials, and up to 0.7 with slower ones. Writes of 0.49 trials cannot keep the first bound,
+since a ramp of 61 s and its half trial of tolerance have room for nine of them, which cover 54 s. Spreading the remainder over all steps cut the largest step of an edge from 10.3 to 7.9 s,
+but its gaps let the watchdog join a restore near the cap, so it was not kept.
 
 **Tests.** `tests/agent/test_ramps.py::test_slow_writes_complete_a_ramp_in_time` and `tests/agent/test_option_combinations.py`.

@@ -154,7 +154,10 @@ async def test_slow_writes_complete_a_ramp_in_time(apply_trials, read_trials, ra
     await sleep_until(HOLD_END + 100)
     assert harness.service.list_void_reasons() == [None]
     assert plant.value == TUNED
-    assert compute_slew_excess(plant.writes, rate) <= rate * (plant.apply_seconds + STEP_SECONDS) + 1e-3
+    stair_seconds = plant.apply_seconds + STEP_SECONDS
+    if plant.apply_seconds <= 2 * STEP_SECONDS:  # Otherwise too few writes of two steps fit into the edge.
+        stair_seconds = min(stair_seconds, 2 * STEP_SECONDS)
+    assert compute_slew_excess(plant.writes, rate) <= rate * stair_seconds + 1e-3
 
 
 @pytest.mark.parametrize("rate", [None, RATE])

@@ -31,6 +31,10 @@ class RampSchedule:
         return self._context.configuration.settings.trial_seconds / RAMP_STEPS_PER_TRIAL
 
     @property
+    def write_seconds(self) -> float:
+        return self._write_durations[-1]
+
+    @property
     def has_slow_reads(self) -> bool:
         """Whether a write and the two reads of `WriterDetector` take longer than a late step catches up."""
         write_seconds, step_seconds = self._write_durations[-1], self.step_seconds
@@ -54,7 +58,9 @@ class RampSchedule:
         """
         write_seconds = self._write_durations[-1]
         is_slow = write_seconds + self.read_seconds > self.step_seconds / 2
-        is_last = is_slow and remaining_seconds <= write_seconds + self.step_seconds
+        # It exceeds two steps only if another write would delay the end by over one.
+        max_seconds = max(2 * self.step_seconds, 2 * write_seconds - self.step_seconds)
+        is_last = is_slow and remaining_seconds <= min(max_seconds, write_seconds + self.step_seconds)
         return self._started_at + (remaining_seconds if is_last else self.step_seconds)
 
     def compute_step_seconds(self, is_continuing: bool) -> float:
