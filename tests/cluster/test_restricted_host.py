@@ -38,10 +38,22 @@ def test_kernels_are_importable_without_any_cache_directory(environment):
     assert subprocess.run(command, env=environment).returncode == 0
 
 
-async def test_node_becomes_ready_and_caches_in_its_data_directory(tmp_path, environment):
+@pytest.fixture
+def kernel_cache(tmp_path, environment):
+    """A cache of every kernel. Compiling them takes CPU time that no timeout for readiness can bound."""
+    command = [sys.executable, "-m", "vantra.cluster.compilation"]
+    subprocess.run(command, env=environment | {"XDG_CACHE_HOME": str(tmp_path / "cache")}, check=True)
+    return tmp_path / "cache"
+
+
+async def test_node_becomes_ready_and_caches_in_its_data_directory(tmp_path, environment, kernel_cache):
+    smallest = min(kernel_cache.glob("numba/*/*.1.nbc"), key=lambda path: path.stat().st_size)
+    index_path = smallest.with_name(smallest.name.replace(".1.nbc", ".nbi"))
+    index_path.unlink()
     program = "import os; vars(os).pop('pidfd_open', None); from vantra.cli.main import main; main()"
     async with create_node_cluster(tmp_path / "cluster", node_count=1) as cluster:
         config = cluster.configs[0]
+        shutil.copytree(kernel_cache, config.data_directory / "cache")
         command = [sys.executable, "-c", program, "node", config.directory, "--workers=1"]
         node = ManagedProcess("node", command, environment=environment, log_path=tmp_path / "node.log")
         cluster.processes[0] = node
@@ -52,4 +64,4 @@ async def test_node_becomes_ready_and_caches_in_its_data_directory(tmp_path, env
             return await fetch_status(f"{config.cluster.format_api_url(config.address)}/readyz") == 200
 
         await wait_until(is_ready)
-        assert list(config.data_directory.glob("cache/numba/*/*.nbi"))
+        assert (config.data_directory / "cache" / index_path.relative_to(kernel_cache)).exists()
