@@ -6,6 +6,6 @@
 
 **Fix.** A recorded write of the tuner discards the position, and earlier samples are stale. The agent then repeats the tuner's values, which also proves neutral.
 
-**Limit.** [A write that the tuner does not record](bug-stale_sample_overrides_unrecorded_write.md) is still overwritten.
+**Limit.** [A write that the tuner does not record](bug-stale_sample_overrides_unrecorded_write.md) has a fix of its own.
 
 **Test.** `test_ramp_does_not_continue_from_a_position_that_the_tuner_has_replaced` in `tests/agent/test_scraped_readback.py`.

@@ -41,6 +41,7 @@ from vantra.simulation.virtual.event_loop import Process, VirtualEventLoop
 
 SEED_COUNT = 600
 RAMP_SEED_COUNT = 100
+SCRAPED_SEED_COUNT = 400
 CAP_SECONDS = 1150.0
 PULSES = [(1100.0, 1280.0), (1460.0, 1640.0)]
 URGENT_EVENTS = ("stop", "veto", "abort", "violation")
@@ -68,10 +69,22 @@ class Case:
     event_time: float
     save_seconds: float
     limits: tuple[float, float] = (LOW, HIGH)
+    scrape_seconds: float = 0  # The interval of the read-back's samples, if it is dated.
+    scrape_phase: float = 0
+    sample_delay_seconds: float = 0  # From a sample's timestamp until a read returns it.
 
     @property
     def rate(self):
         return (HIGH - NEUTRAL) / self.ramp_seconds if self.ramp_seconds else None
+
+    @property
+    def max_sample_age(self):
+        return self.scrape_seconds + self.sample_delay_seconds
+
+    @property
+    def unrecorded_wait_seconds(self):
+        """Without records, a hold starts and a stop ends only with a sample (docs/sidecar.md)."""
+        return self.max_sample_age if self.writer in ("controller", "silent") else 0
 
     @property
     def hold_end(self):
@@ -111,6 +124,18 @@ def draw_case(seed):
     )
 
 
+def draw_scraped_case(seed):
+    rng = random.Random(f"scrape {seed}")
+    scrape_seconds = rng.choice([2, 15, 60])
+    return dataclasses.replace(
+        draw_case(seed),
+        has_readback=True,
+        scrape_seconds=scrape_seconds,
+        scrape_phase=rng.uniform(0, scrape_seconds),
+        sample_delay_seconds=rng.choice([0, 0, 1, 10]),
+    )
+
+
 class CaseHarness(Harness):
     def __init__(self, case):
         convert = (lambda value: round(2 * value) / 2) if case.rounding == "actuator" else float
@@ -131,11 +156,20 @@ class CaseHarness(Harness):
         )
         self.storage.save_seconds = case.save_seconds
         self.case, self.is_controller_paused, self.has_veto = case, False, False
+        self.undisturbed_values = []
         self.trials = []  # The start of each, and the value in force then.
 
     def read_channels(self):
         value, now = self.plant.temperature, np.float64(get_time())
         return {"temperature": DatedReading(value, now - 1, now) if self.case.is_dated else value}
+
+    async def read_parameters(self):
+        case, values = self.case, await self.plant.read_parameters()
+        if not case.scrape_seconds:
+            return values
+        time = get_time() - case.sample_delay_seconds
+        time -= (time - case.scrape_phase) % case.scrape_seconds
+        return {"setpoint": DatedReading(self.plant.get_value_at(time) + case.offset, time, get_time())}
 
     async def apply_actuation(self, actuation):
         """Like a request, the write continues if its process dies."""
@@ -151,7 +185,7 @@ class CaseHarness(Harness):
         await self.start_agent(
             apply=self.apply_actuation,
             read=self.read_channels,
-            read_parameters=self.plant.read_parameters if case.has_readback else None,
+            read_parameters=self.read_parameters if case.has_readback else None,
             can_participate=lambda: not self.has_veto,
             steps={"setpoint": 0.5} if case.rounding == "steps" else None,
             limits={"setpoint": case.limits},
@@ -160,13 +194,15 @@ class CaseHarness(Harness):
         agent = self.agent
         agent.set_hold_parameters(case.hold_value and {"setpoint": case.hold_value})
         for index in itertools.count():
-            async with agent.trial():
-                self.trials.append((get_time(), self.plant.value))
+            async with agent.trial() as trial:
+                self.trials.append((get_time(), value := self.plant.value))
                 # It records what it has chosen. Its writes would hide a wrong restore, so it makes none.
                 is_new = case.writer == "recording" or (case.writer == "converged" and index == 0)
                 if is_new and get_time() < HOLD_START:
                     agent.record_parameters({"setpoint": case.tuned_value})
                 await asyncio.sleep(TRIAL_SECONDS * 0.7)
+            if not trial.is_disturbed:
+                self.undisturbed_values.append(value)
 
     def start_process(self):
         self.process = Process(asyncio.get_running_loop(), "tuner")
@@ -247,7 +283,7 @@ def check_return_to_neutral(case, writes):
         case.event, TRIAL_SECONDS + (0 if case.event in (*URGENT_EVENTS, "kill") else case.dwell_seconds + 2)
     )
     late_seconds = {
-        "pause": TRIAL_SECONDS + case.ramp_seconds + STEP_SECONDS,
+        "pause": TRIAL_SECONDS + case.ramp_seconds + STEP_SECONDS + case.max_sample_age * bool(case.rate),
         "rejected writes": 9 * TRIAL_SECONDS,
     }
     for index, (start, end) in enumerate(PULSES if case.is_sender else ()):
@@ -281,9 +317,12 @@ def check_restore(case, harness):
     if case.event != "rejected writes":
         assert all(write.value == expected for write in writes if write.time > cap_time)
         assert harness.plant.get_value_at(cap_time) == expected
-        assert all(value == expected for _, value in harness.trials)
+        assert all(value == expected for value in harness.undisturbed_values)
+        # A restarted agent that waits for a sample lets trials resume before its restore.
+        if not (case.scrape_seconds and case.event == "restart"):
+            assert all(value == expected for _, value in harness.trials)
     if case.event == "stop":  # L13. The first trial also waits for the restore's dwell time.
-        seconds = 2 * (TRIAL_SECONDS + case.ramp_seconds) + case.dwell_seconds
+        seconds = 2 * (TRIAL_SECONDS + case.ramp_seconds) + case.dwell_seconds + case.unrecorded_wait_seconds
         assert any(0 <= time - case.event_time <= seconds for time, _ in harness.trials)
     if case.event not in ("kill", "pause", "close"):
         assert any(cap_time - 1 <= time <= cap_time + TRIAL_SECONDS for time, _ in harness.trials)
@@ -298,14 +337,14 @@ def check_reports(case, service):
     if case.event is None:
         [observation] = service.list_observations()
         assert observation.abort_reason is None
-        assert observation.start - SERVICE_OFFSET <= HOLD_START + TRIAL_SECONDS
+        assert observation.start - SERVICE_OFFSET <= HOLD_START + TRIAL_SECONDS + case.unrecorded_wait_seconds
         assert observation.end - SERVICE_OFFSET == case.hold_end
         assert [(x.void_reason, len(x.pulses), x.applied_fraction) for x in releases] == [
             (None, len(PULSES), 1)
         ] * case.is_sender
 
 
-def check_seed(seed):
+def check_seed(seed, draw=draw_case):
     async def run_case():
         harness = CaseHarness(case)
         await harness.run_round()
@@ -314,7 +353,7 @@ def check_seed(seed):
         check_restore(case, harness)
         check_reports(case, harness.service)
 
-    case = draw_case(seed)
+    case = draw(seed)
     try:
         VirtualEventLoop().run_main(run_case())
     except AssertionError as error:
@@ -326,6 +365,12 @@ def check_seed(seed):
 def test_options_keep_every_limit_and_deadline(first_seed):
     for seed in range(first_seed, first_seed + 50):
         check_seed(seed)
+
+
+@pytest.mark.parametrize("first_seed", range(0, SCRAPED_SEED_COUNT, 50))
+def test_options_keep_every_limit_and_deadline_with_a_scraped_readback(first_seed):
+    for seed in range(first_seed, first_seed + 50):
+        check_seed(seed, draw_scraped_case)
 
 
 async def wait_for_value(plant, since, predicate):

@@ -283,15 +283,7 @@ async def test_slow_scrape_may_show_the_edge_that_follows_its_timestamp(edge_tim
     assert harness.service.list_observations()[0].abort_reason is None
 
 
-@pytest.mark.parametrize(
-    "is_recorded",
-    [
-        True,
-        pytest.param(
-            False, marks=pytest.mark.xfail(strict=True, reason="stale_sample_overrides_unrecorded_write")
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_recorded", [True, False])
 @pytest.mark.parametrize("ramp_seconds", [0, 2 * TRIAL_SECONDS])
 @use_virtual_time
 async def test_ramp_does_not_continue_from_a_position_that_the_tuner_has_replaced(ramp_seconds, is_recorded):
@@ -311,6 +303,35 @@ async def test_ramp_does_not_continue_from_a_position_that_the_tuner_has_replace
     await asyncio.sleep(200)
     assert set(plant.list_values(since=written_at)) == {TUNED}
     assert harness.service.list_messages(ReleaseLease)
+
+
+@pytest.mark.parametrize(("apply_seconds", "read_seconds"), [(0, 3), (2.5, 1.5), (6.5, 0)])
+@pytest.mark.parametrize("phase", [0.3, 1.1, 1.9])
+@use_virtual_time
+async def test_push_counts_with_frequent_samples_and_slow_calls(phase, apply_seconds, read_seconds):
+    async def read_parameters():
+        await asyncio.sleep(read_seconds)
+        return plant.read_parameters()
+
+    plant = ScrapedEquipment(2, phase=phase)
+    plant.apply_seconds = apply_seconds
+    harness = await start_round(plant, read_parameters=read_parameters)
+    await sleep_until(HOLD_END + 30)
+    assert harness.service.list_void_reasons() == [None]
+
+
+@use_virtual_time
+async def test_restarted_agent_awaits_no_sample_of_its_restore_beyond_the_cap():
+    plant = ScrapedEquipment(60)
+    harness = await start_tuned_harness(plant, replace(LOOP, min_dwell_seconds=100))
+    harness.service.assign_round(hold=(HOLD_START, HOLD_START + 1550))
+    await sleep_until(HOLD_START + 1540)
+    plant.scrape_seconds, plant.phase = 280, get_time()
+    cap_seconds = harness.storage.load_marker().hold.deadline - harness.clock.get_time()
+    harness.agent.terminate()
+    await harness.start_agent(read_parameters=plant.read_parameters, max_apply_seconds=5)
+    await asyncio.sleep(cap_seconds)
+    assert plant.value == TUNED and not harness.agent.is_held
 
 
 async def start_short_trials(plant, scrape_seconds, loop=LOOP):

@@ -24,6 +24,7 @@ from vantra.agent.marker import Marker
 from vantra.agent.ramp import RampSchedule, StepReader, WriterDetector
 from vantra.agent.ramp_path import RampPath, is_between
 from vantra.agent.readback import compute_tolerance, is_clamped, is_plausible_rounding
+from vantra.agent.step_gate import StepGate
 from vantra.agent.write_journal import WriteJournal
 
 # A restore without a position is direct after this many failed calls. The end of a push does not wait.
@@ -59,9 +60,12 @@ class Move:
     failure_count: int = 0  # Calls that raised or timed out.
     mismatch_count: int = 0  # Read-backs that differed from `target`.
     last_reading: Values | None = None  # Of the last read-back after a write.
+    compared_sample_time: float = -math.inf  # When that was measured.
     may_round_to_neutral: bool = False  # For a push that measures a level, and clears no amplitude.
     follows_tuner: bool = False  # `target` is from a trial after the hold, and was never read back.
     yields_to_writer: bool = False  # The hold is over, so another writer's values are as good as `target`.
+    adopted_values: Values = field(default_factory=dict)  # That writer's, which replace the tuner's.
+    awaits_source: bool = False  # After the hold, it was written, but the read-back is unavailable.
     verified_at: float = -math.inf  # Of the last read-back that matched.
     verified_until: float = -math.inf  # When that read-back is too old to end a phase.
     earliest_start: float = -math.inf  # Until then, only the reads that its first write needs are made.
@@ -71,6 +75,7 @@ class Move:
 
     def replace_target(self, target: Values) -> None:
         """Follow the tuner to `target`. A sample of its earlier values still shows that a push has ended."""
+        target = target | self.adopted_values
         if target != self.target:
             self.earlier_targets.append(self.target)
             self.earlier_written_at = min(self.earlier_written_at, self.written_at)
@@ -82,6 +87,7 @@ class _ReadPurpose(Enum):
     POSITION = auto()  # Before a write.
     VERIFICATION = auto()
     RECHECK = auto()  # Of `Move.unexpected_reading`.
+    AVAILABILITY = auto()  # While `Move.awaits_source`.
 
 
 @dataclass(frozen=True, slots=True)
@@ -135,6 +141,7 @@ class Actuator:
         self._settled_readings: dict[str, set[float]] = {}  # By parameter, since the agent took control.
         self.revoked_token: int | None = None  # Sent with writes until one is confirmed.
         self.journal = WriteJournal(context)
+        self.step_gate = StepGate(context)
         self._call: Call | None = None
         self._call_move: Move | None = None
         self._call_token: int | None = None  # Set if the write's values may be part of a push.
@@ -239,6 +246,7 @@ class Actuator:
         self._written_position, self._written_reading = {}, None
         self._path = RampPath(self._context)
         self._step_reader.cancel_read()
+        self.step_gate.clear_tuner_activity()
         self.rounded_readings.clear()
         self._confirming_readings.clear()
         self._settled_readings.clear()
@@ -347,6 +355,10 @@ class Actuator:
         configuration = context.configuration
         if move is None or move.finished_at is not None or self._call is not None:
             return
+        if move.awaits_source:  # Repetitions could not be confirmed, and would only disturb the tuner.
+            if context.poll_deadline(self._next_call_time):
+                self._start_readback(move, _ReadPurpose.AVAILABILITY)
+            return
         has_ramp = configuration.ramp_seconds > 0
         detects_writers = context.has_readback and not self.is_exclusive and (has_ramp or move.is_optional)
         is_stepping = self._is_mid_ramp and self._is_continuing(move) and self.position is not None
@@ -395,6 +407,13 @@ class Actuator:
             seconds = self._schedule.compute_step_seconds(self._is_continuing(move))
             position = configuration.compute_ramp_step(self.position, position, seconds)
             position = configuration.owner_limits.clamp_values(position)
+        if position != move.target and not self.step_gate.check_step():
+            # The agent is working, so a watchdog must not take over.
+            self.push_deadline = max(self.push_deadline, context.now + configuration.trial_seconds)
+            self._position_read_at = -math.inf
+            self._next_call_time = context.now + self._schedule.step_seconds
+            context.poll_deadline(self._next_call_time)
+            return
         self._start_write(move, position, is_marker_saved)
 
     def _poll_step_reading(self, move: Move) -> None:
@@ -489,6 +508,7 @@ class Actuator:
         context, configuration = self._context, self._context.configuration
         actuation: Actuation = call.arguments[0]
         self._schedule.record_write(call.started_at, call.has_succeeded)
+        self.step_gate.record_write(call.has_succeeded)
         if not isinstance(call.error, WriteRejectedError):
             self._is_mid_ramp = actuation != move.target
             if position != self.position:
@@ -537,11 +557,23 @@ class Actuator:
         changed_at = max(changed_at, self._adopted_at, self._tuner_written_at)
         is_stale = call.measured_at < min(changed_at, call.started_at)
         reading = call.result if is_complete and not is_stale else None
+        if is_complete:
+            self.step_gate.record_sample(call.measured_at)
         if is_complete and call.sample_times:
             is_return = move.token is None and not move.is_entry
             needs_position = is_stale and (self.position is None or not self._is_continuing(move))
             includes_own_write = is_return and needs_position
             reading = self.journal.infer_reading(call, self._adopted_at, includes_own_write) or reading
+        max_age_seconds = MAX_SAMPLE_WAIT_TRIALS * self._context.configuration.trial_seconds
+        is_available = is_complete and call.started_at - call.measured_at <= max_age_seconds
+        if self._read_purpose is _ReadPurpose.AVAILABILITY:
+            move.awaits_source &= not is_available
+            self._delay_retry(move)
+            return
+        if self._read_purpose is _ReadPurpose.VERIFICATION and move.yields_to_writer:
+            move.awaits_source = move is self.move and not (is_available or self._unresolved_writes)
+        if is_complete and self._is_awaited_sample(move, call):
+            self._read_purpose = _ReadPurpose.VERIFICATION
         if move is not self.move:
             pass  # The next move starts its own read.
         elif self._read_purpose is _ReadPurpose.VERIFICATION and (
@@ -550,6 +582,7 @@ class Actuator:
             self._handle_early_sample(move, call)
         elif self._read_purpose is _ReadPurpose.VERIFICATION:
             self._position_read_at = read_at if is_complete else -math.inf
+            move.compared_sample_time = call.measured_at
             self._verify_move(move, call.result)
             if is_complete and move.finished_at is None:
                 self._plan_recheck(move, call.result, read_at - call.started_at)
@@ -569,6 +602,19 @@ class Actuator:
             else:
                 self._adopt_position(move, reading)
 
+    def _is_awaited_sample(self, move: Move, call: Call) -> bool:
+        """Return whether `call` has a new sample of the time after the write of `move.target`.
+
+        Taken only for a position, a running tuner's values would restart the ramp, and never confirm it.
+        """
+        context = self._context
+        return (
+            move.yields_to_writer
+            and context.has_slow_readback
+            and call.measured_at >= move.written_at
+            and context.is_later_sample(call.measured_at, move.compared_sample_time)
+        )
+
     def _awaits_first_sample(self) -> bool:
         """Return whether a ramp must wait to learn where another process has left the actuator."""
         configuration = self._context.configuration
@@ -578,8 +624,12 @@ class Actuator:
 
     def _handle_early_sample(self, move: Move, call: Call) -> None:
         """The sample predates the write. It may even predate a push, and so proves nothing."""
+        context = self._context
+        if not context.has_slow_readback:  # A later sample costs another write and read, which may be slow.
+            call_seconds = self._schedule.write_seconds + context.now - call.started_at
+            context.record_sample_age(call.started_at - call.measured_at + 2 * call_seconds)
         is_planned = move.token is not None or move.is_planned or self.push_token is None
-        if self._context.has_slow_readback and self.is_exclusive and self.hold_moves and is_planned:
+        if context.has_slow_readback and self.is_exclusive and self.hold_moves and is_planned:
             move.is_deferred, self.unchecked_call = True, call
             self._confirm_move(move)
         elif call.measured_at >= move.earlier_written_at and any(
@@ -629,6 +679,7 @@ class Actuator:
             move.has_other_writer |= is_moved and detector.has_changed(
                 reading, self._attempted_values or detector.baseline
             )
+            self._yield_to_writer(move, reading, detector.baseline)
             is_ramping = last_step and self._context.configuration.ramp_seconds and reading != move.target
             if is_ramping and detector.detect_other_ramp(reading, move.target):
                 is_moved = True
@@ -637,11 +688,28 @@ class Actuator:
             self.position = self._find_own_step(reading) or self._correct_reading(reading)
         detector.record_reading(reading)
 
+    def _yield_to_writer(self, move: Move, reading: Values, baseline: Values) -> None:
+        """Adopt the values that a controller or the tuner has moved away from the target since `baseline`.
+
+        A ramp would never reach its target against that writer. A slow or stuck actuator does not move away.
+        """
+        context = self._context
+        may_be_own_write = self._unresolved_writes or context.now < context.watchdog_active_until
+        if not move.yields_to_writer or move.follows_tuner or may_be_own_write:
+            return
+        values = context.configuration.owner_limits.clamp_values(self._correct_reading(reading))
+        for name in values.keys() & baseline.keys() & move.target.keys():
+            target = move.target[name]
+            error_growth = abs(reading[name] - target) - abs(baseline[name] - target)
+            if error_growth > 2 * compute_tolerance(context.configuration.loop.parameters[name], target):
+                move.adopted_values[name] = values[name]
+        move.replace_target(move.target)
+
     def _handle_missing_position(self, move: Move) -> None:
         is_undisturbed = (
             self.is_exclusive and self._context.watchdog_active_until <= self._schedule.written_at
         )
-        if not (is_undisturbed or self._is_continuing(move)):
+        if not (is_undisturbed or self._is_continuing(move) or self.step_gate.is_waiting):
             self.position = None
         if move.token is not None and move.started_at is not None:
             self.position = None  # Another writer may have ended the push during a pause.
@@ -853,6 +921,7 @@ class Actuator:
             if not (self._context.has_slow_readback and self._is_mid_ramp and self._is_continuing(self.move)):
                 self.position = None
             self.move.finished_at = self._attempted_values = None
+            self.move.awaits_source = False
             self.move.written_at = self.move.earlier_written_at = math.inf
             self._position_read_at = -math.inf
             if self._call:  # It started earlier, so its success must not confirm `move`.

@@ -301,6 +301,8 @@ class AsyncAgent:
         trial.freeze_result()
         machine = self._machine
         machine.tuner.running_trial_count -= 1
+        if machine.actuator.move:
+            machine.tuner.trial_ended_at = self._clock.get_time()
         if machine.blocks_trials or (machine.recovery.is_state_unknown and machine.tuner.values):
             self._advance_machine()
 
@@ -416,7 +418,9 @@ class AsyncAgent:
         driver.advance_machine()
         await driver.wait_until(
             lambda: (
-                not (machine.blocks_trials or machine.recovery.blocks_close or machine.controller.is_calling)
+                not (
+                    machine.blocks_trials or machine.recovery.blocks_close or machine.controller.blocks_close
+                )
             )
         )
         self._flush_deadline = self._flush_deadline or driver.event_loop.time() + FLUSH_TIMEOUT_SECONDS

@@ -14,6 +14,8 @@ _TIME_RESOLUTION_SECONDS = 1e-6
 # The last read-back that can confirm an edge comes 3/8 of a trial after it. A source whose samples are
 # younger than this always has one by then.
 MAX_PROMPT_SAMPLE_AGE_TRIALS = 1 / 3
+# Each read converts a sample's time to the local clock anew, with an error below this.
+SAMPLE_TIME_ERROR_TRIALS = 0.1
 # The longest wait for the next sample. With the default trial, Prometheus drops a series after this long.
 MAX_SAMPLE_WAIT_TRIALS = 20
 
@@ -123,6 +125,11 @@ class Context:
         self.has_dated_readback = True
         self.max_sample_age_seconds = max(self.max_sample_age_seconds, seconds)
         self._recent_sample_age_seconds = max(self._recent_sample_age_seconds, seconds)
+
+    def is_later_sample(self, measured_at: float, previous_measured_at: float) -> bool:
+        return (
+            measured_at > previous_measured_at + SAMPLE_TIME_ERROR_TRIALS * self.configuration.trial_seconds
+        )
 
     def expire_sample_ages(self) -> None:
         """Call after a complete hold, whose reads show the source's interval. Earlier outages then lapse."""

@@ -256,6 +256,8 @@ class LocalHold:
             return VoidReason.OWNER_VETO
         if self._actuator.move is not None or self._controller.needs_resume:
             return VoidReason.ACTUATOR_ERROR
+        if self._controller.has_unresolved_resume:
+            return VoidReason.ACTUATOR_ERROR  # It could restart the controller during the hold.
         if self._actuator.list_late_writes(self._tuner.values_changed_at):
             return VoidReason.ACTUATOR_ERROR  # The loop may have been at neutral for an unknown time (P7).
         if context.now < self._actuator.resolution_time < math.inf:

@@ -458,7 +458,7 @@ class AgentMachine:
             if not self._veto_call.result:
                 self.end_current_hold(VoidReason.OWNER_VETO)
             self._veto_call = None
-        had_control = actuator.move is not None
+        had_control = actuator.move is not None and not actuator.move.awaits_source
         hold = self._advance_holds()
         if self.is_configured and not (hold and hold.marker):
             was_recovering = self.recovery.is_active

@@ -150,6 +150,8 @@ class Recovery:
         self.is_state_unknown &= not knows_tuner_values
         if actuator.move and actuator.move.finished_at is not None:
             self.is_state_unknown = False
+            if actuator.move.adopted_values:  # A repetition of the move must not start its ramp again.
+                tuner.values = actuator.move.target
             timeout_time = self._started_at + self._compute_timeout()
             dwell_end = min(actuator.changed_at + loop.min_dwell_seconds, self._cap_time, timeout_time)
             if (
@@ -164,15 +166,20 @@ class Recovery:
             if actuator.move and not has_push and self._is_superseded(actuator.move):
                 actuator.release_control()
             elif actuator.move:
-                actuator.move.replace_target(tuner.compute_values(context))
                 actuator.move.follows_tuner = tuner.values_changed_at >= self._started_at
                 if actuator.move.follows_tuner:
+                    actuator.move.adopted_values.clear()
                     actuator.record_tuner_write(tuner.values_changed_at)
+                actuator.move.replace_target(tuner.compute_values(context))
         elif actuator.move and actuator.move.has_other_writer:
             if context.has_controller and not (has_push or self.blocks_trials):
                 actuator.release_control()
             else:
                 actuator.move.has_other_writer = False  # It was a watchdog or a late write.
+        elif (move := actuator.move) and move.written_values == move.target and move.mismatch_count:
+            is_resumed = context.has_controller and not (has_push or self.blocks_trials or self._targets)
+            if is_resumed and context.has_slow_readback:
+                actuator.release_control()  # Each later sample shows the controller's values.
         if actuator.move is None and context.can_apply:
             if self._targets:
                 actuator.start_move(self._targets.pop(0))
@@ -182,8 +189,17 @@ class Recovery:
             actuator.move.ignores_dwell |= has_emergency_stop
             actuator.move.is_optional = not has_push
             self._started_at = min(self._started_at, context.now)
-            if context.poll_deadline(self._started_at + self._compute_timeout()) or (
-                self._hold and actuator.move.failure_count and context.poll_deadline(self._cap_time)
+            lacks_only_sample = actuator.move.mismatch_count and not (has_push or self._targets)
+            timeout_time = self._started_at + self._compute_timeout()
+            if self._hold and has_push and context.has_controller and context.has_slow_readback:
+                # Once the controller runs, the samples show its values, and none confirms the move.
+                sample_time = timeout_time + context.sample_wait_seconds
+                timeout_time = max(timeout_time, min(sample_time, self._cap_time))
+                self._restore_deadline = max(self._restore_deadline, timeout_time)
+            if context.poll_deadline(timeout_time) or (
+                self._hold
+                and (actuator.move.failure_count or lacks_only_sample)
+                and context.poll_deadline(self._cap_time)
             ):
                 self.blocks_trials = False
                 if self._targets and actuator.move.mismatch_count:
@@ -191,6 +207,7 @@ class Recovery:
                 actuator.move.yields_to_writer = True
             elif self._hold or self._has_foreign_push:
                 self.blocks_trials = True
+            self._update_step_gate(actuator.move)
             return
         if self._hold or self._has_foreign_push or (self.is_active and not knows_tuner_values):
             tuner.start_rest(context)  # The loop was at neutral until now.
@@ -201,6 +218,17 @@ class Recovery:
         if self._late_writes.poll_overwrite():
             actuator.start_move(tuner.compute_values(context), ignores_dwell=True)
             self._started_at = context.now
+
+    def _update_step_gate(self, move: Move) -> None:
+        context, tuner, gate = self._context, self._tuner, self._actuator.step_gate
+        # A fence would end a delayed ramp with one write.
+        has_deadline = context.configuration.loop.fenced_actuator or self._actuator.journal.is_ramp_due
+        if self.blocks_trials or move.follows_tuner or has_deadline:
+            gate.clear_tuner_activity()
+        elif tuner.running_trial_count or context.has_controller:
+            gate.record_tuner_activity(context.now)
+        elif tuner.trial_ended_at >= self._started_at:
+            gate.record_tuner_activity(tuner.trial_ended_at)
 
     def _is_superseded(self, move: Move) -> bool:
         """A trial need not write, so its start alone does not replace a pending restore."""

@@ -159,7 +159,9 @@ class Sender:
         # edge waits for a disk write.
         is_resolvable = configuration.loop.fenced_actuator or configuration.max_apply_seconds < math.inf
         has_pulses_left = self.push and self.push.token is not None and self.push.finished_at is None
-        may_push = has_pulses_left or self._actuator.push_token is not None
+        # A watchdog could add nothing to a return that is written, and whose read-back is unavailable.
+        is_written = self._actuator.move is not None and self._actuator.move.awaits_source
+        may_push = has_pulses_left or (self._actuator.push_token is not None and not is_written)
         return PushMarker(
             release.experiment_id,
             release.token or 0,

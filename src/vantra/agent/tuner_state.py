@@ -16,6 +16,7 @@ CLOCK_RATE_MARGIN = 0.002
 class TunerState:
     running_trial_count: int = 0
     trial_started_at: float = -math.inf
+    trial_ended_at: float = -math.inf  # Of the last one that ended during a move of the agent.
     values: Values | None = None  # The tuner's latest parameters, if known.
     values_changed_at: float = -math.inf
     recorded_names: set[str] = field(default_factory=set)  # Those of `values` that are not from a reading.

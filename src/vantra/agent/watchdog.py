@@ -15,7 +15,7 @@ from vantra.agent.controller import Controller
 from vantra.agent.driver import Driver
 from vantra.agent.limits import LoopConfiguration, OwnerLimits, Values
 from vantra.agent.lock_identity import LockRelation, compare_locks
-from vantra.agent.marker import RESTORE_LEAD_TRIALS, Marker, MarkerStorage
+from vantra.agent.marker import RESTORE_LEAD_TRIALS, Marker, MarkerStorage, PushMarker
 from vantra.agent.session import open_passive_session, send_request
 from vantra.agent.transport import Connector
 from vantra.clock import Clock, sleep_for
@@ -45,9 +45,11 @@ class WatchdogMachine:
         self._marker: Marker | None = None
         self._is_locked = False
         self._is_copy = False  # The marker was saved under another lock.
+        self._is_restored = False  # An earlier watchdog has ended its push and its hold.
         self._target: Values | None = None
         self._has_warned = False
         self._restore_time = math.inf
+        self._cap_time = math.inf
         self._restore_seconds = 0.0
         self._has_adopted_push = False
 
@@ -81,7 +83,7 @@ class WatchdogMachine:
             deadline = min(deadline, context.now + context.configuration.max_hold_seconds)
             self._restore_seconds = marker.hold.restore_seconds if marker.hold else 0.0
             lead_seconds = RESTORE_LEAD_TRIALS * context.configuration.trial_seconds + self._restore_seconds
-            self._restore_time = deadline - lead_seconds
+            self._restore_time, self._cap_time = deadline - lead_seconds, deadline
             is_restoring = marker.hold is not None and marker.hold.is_restoring
             if (is_restoring or marker.resume_deadline is not None) and not is_locked:
                 self._restore_time = (
@@ -91,7 +93,10 @@ class WatchdogMachine:
     def advance(self) -> None:
         self.context.wakeup_time, self.has_changed = math.inf, False
         if self._marker:
-            self._advance_actuator(self._marker)
+            if not self._is_restored:
+                self._advance_actuator(self._marker)
+            elif self._marker.push:  # The earlier watchdog's report may have been lost.
+                self._report_proof(self._marker, self._marker.push)
             if self._marker.resume_deadline is not None:
                 self._advance_controller()
 
@@ -106,7 +111,17 @@ class WatchdogMachine:
                 if self._is_locked
                 else context.call_timeout_seconds + 2 * configuration.ramp_seconds
             )
-            if move is None or move.finished_at is not None or context.poll_deadline(deadline):
+            is_confirmed = move is None or move.finished_at is not None
+            if move and context.has_slow_readback:
+                # Once the controller runs, the samples show its values, and none confirms the restore.
+                resolution_time = self._actuator.resolution_time
+                is_confirmed &= not math.isfinite(resolution_time)
+                seconds = context.sample_wait_seconds
+                if self._has_adopted_push and configuration.max_apply_seconds < math.inf:
+                    seconds += configuration.max_apply_seconds
+                latest_time = self._cap_time - RESTORE_LEAD_TRIALS * configuration.trial_seconds / 2
+                deadline = max(deadline, min(deadline + seconds, latest_time))
+            if is_confirmed or context.poll_deadline(deadline):
                 self._has_adopted_pause = True
                 self._controller.adopt_pause(deadline)
         self._controller.collect_results()
@@ -154,24 +169,28 @@ class WatchdogMachine:
             state = "has missed its deadline" if self._is_locked else "is not running"
             context.warnings.append(f"the agent {state}; the watchdog applies {target!r}")
             self._has_warned = True
-        if actuator.move:
-            actuator.move.earliest_start = earliest_start
+        if move := actuator.move:
+            move.earliest_start = earliest_start
+            if self._has_adopted_pause:
+                move.yields_to_writer = True
+                is_written = move.written_values == move.target and actuator.has_neutral_proof
+                if is_written and context.has_slow_readback:
+                    move.earliest_start = math.inf  # A repetition would only overwrite the controller.
         actuator.start_next_call(is_marker_saved=True)
         actuator.collect_results()
+        if push and self._has_adopted_push and actuator.has_neutral_proof:
+            self._report_proof(marker, push)
+
+    def _report_proof(self, marker: Marker, push: PushMarker) -> None:
         # A holder that still has the lock may resume and write again, unless a fence refuses it.
-        if (
-            push
-            and self._has_adopted_push
-            and actuator.has_neutral_proof
-            and (marker.loop.fenced_actuator or not (self._is_locked or self._is_copy))
-        ):
+        if marker.loop.fenced_actuator or not (self._is_locked or self._is_copy):
             self.release = ReleaseLease(
                 push.experiment_id,
                 push.token,
                 (),
                 VoidReason.LEASE_EXPIRED,
                 push.incarnation,
-                late_write_count=actuator.late_write_count if marker.loop.max_pushes_per_day else 0,
+                late_write_count=self._actuator.late_write_count if marker.loop.max_pushes_per_day else 0,
             )
 
 
@@ -199,6 +218,8 @@ class _ObservingMachine(WatchdogMachine):
                     self._is_copy = (
                         compare_locks(marker.lock, self._storage.identify_lock()) is LockRelation.OTHER
                     )
+                if (marker, is_locked) != (self._marker, self._is_locked):
+                    self._is_restored = marker is not None and self._storage.is_restored(marker)
                 self.observe_agent(marker, is_locked)
         except OSError as error:
             self.context.warnings.append(f"the watchdog cannot read the agent's state: {error}")

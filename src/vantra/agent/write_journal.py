@@ -33,6 +33,11 @@ class WriteJournal:
         self._hold_deadline = -math.inf  # Of an adopted hold.
         self._latest_ramp_start = math.inf  # For a restore that ends by `_hold_deadline`.
 
+    @property
+    def is_ramp_due(self) -> bool:
+        """Whether a delay of the ramp would make an adopted hold miss a cap that it can still meet."""
+        return self._latest_ramp_start <= self._context.now <= self._hold_deadline
+
     def adopt_hold(self, hold: HoldMarker, has_push: bool) -> None:
         configuration = self._context.configuration
         self._valid_since = hold.deadline - configuration.max_hold_seconds

@@ -1,0 +1,98 @@
+"""A5 and P7: an unconfirmed return from a push, after the tuner or a controller has resumed."""
+
+import asyncio
+import math
+
+import pytest
+
+from tests.agent.equipment import TRIAL_SECONDS, Equipment, create_ramping_loop
+from tests.agent.harness import (
+    HIGH,
+    HOLD_END,
+    LOOP,
+    NEUTRAL,
+    PULSE_START,
+    TUNED,
+    get_time,
+    sleep_until,
+    use_virtual_time,
+)
+from tests.agent.test_scraped_readback import start_round
+from tests.agent.test_write_journal import RATE
+from vantra import DatedReading
+from vantra.protocol.messages import CancelRound, ReleaseLease
+
+FAULT_TIME, RECOVERY_TIME = PULSE_START + 100, HOLD_END + 1000
+
+
+@pytest.mark.parametrize("has_crashed", [False, True])
+@pytest.mark.parametrize("demand", [NEUTRAL + 2, HIGH])
+@use_virtual_time
+async def test_ramp_yields_to_a_controller_that_keeps_another_value(demand, has_crashed):
+    async def run_controller():
+        await sleep_until(FAULT_TIME + 1)
+        while True:
+            if not pauses:
+                plant.set_value(min(demand, plant.value + 1.5))
+            await asyncio.sleep(TRIAL_SECONDS)
+
+    async def apply(actuation):
+        await plant.apply(actuation)
+        write_times.append(get_time())
+
+    plant, pauses, write_times = Equipment(), [], []
+    options = {"pause_controller": lambda: pauses.append(True), "resume_controller": pauses.clear}
+    harness = await start_round(plant, create_ramping_loop(RATE), apply=apply, **options)
+    harness.tasks = [
+        asyncio.create_task(x) for x in (run_controller(), harness.agent.create_watchdog().run())
+    ]
+    await sleep_until(FAULT_TIME)
+    plant.rejects_write = lambda: get_time() < RECOVERY_TIME
+    if has_crashed:
+        harness.agent.terminate()
+    else:
+        harness.service.send_message(CancelRound(1))
+    await sleep_until(RECOVERY_TIME + 300)
+    assert write_times[-1] < RECOVERY_TIME + (HIGH - TUNED) / RATE + TRIAL_SECONDS
+    assert plant.value == demand and harness.service.list_messages(ReleaseLease)
+
+
+@use_virtual_time
+async def test_ramp_does_not_yield_to_a_lagging_actuator():
+    plant = Equipment()
+    options = {"pause_controller": lambda: None, "resume_controller": lambda: None}
+    options["read_parameters"] = lambda: {"setpoint": plant.get_value_at(get_time() - 2)}
+    harness = await start_round(plant, create_ramping_loop(RATE), **options)
+    await sleep_until(FAULT_TIME)
+    plant.rejects_write = lambda: get_time() < RECOVERY_TIME
+    await sleep_until(RECOVERY_TIME + 300)
+    assert plant.value == TUNED and harness.service.list_messages(ReleaseLease)
+
+
+@pytest.mark.parametrize("fault", ["error", "missing", "frozen"])
+@pytest.mark.parametrize("is_recorded", [False, True])
+@pytest.mark.parametrize("loop", [LOOP, create_ramping_loop(RATE)])
+@use_virtual_time
+async def test_trials_are_undisturbed_in_an_outage_of_the_readback(loop, is_recorded, fault):
+    def read_parameters():
+        if not FAULT_TIME < get_time() < RECOVERY_TIME:
+            return {"setpoint": plant.value}
+        if fault == "error":
+            raise ConnectionError("the source is unavailable")
+        return {"setpoint": DatedReading(HIGH, FAULT_TIME, get_time()) if fault == "frozen" else None}
+
+    plant = Equipment()
+    harness = await start_round(plant, loop, is_recorded=is_recorded, read_parameters=read_parameters)
+    harness.watchdog_task = asyncio.create_task(harness.agent.create_watchdog().run())
+    await sleep_until(FAULT_TIME)
+    harness.service.send_message(CancelRound(1))
+    while get_time() < RECOVERY_TIME + 200:
+        async with harness.agent.trial() as trial:
+            plant.set_value(value := TUNED + math.sin(get_time()) / 2)
+            if is_recorded:
+                harness.agent.record_parameters({"setpoint": value})
+            await asyncio.sleep(TRIAL_SECONDS)
+        if RECOVERY_TIME - 400 < get_time() < RECOVERY_TIME:
+            assert not trial.is_disturbed and plant.value == value
+            assert not harness.service.list_messages(ReleaseLease)
+    assert harness.service.list_messages(ReleaseLease) and not trial.is_disturbed
