@@ -7,11 +7,8 @@
 **Fix.** It waits for that sample and for the dead agent's pending write, but not beyond the cap. After the resume, it does not repeat a restore that ends no push.
 A restarted agent had the same fault, and waits likewise.
 
-**Also fixed.** After an outage of the actuator, a ramp never reached its target against a resumed controller. It ends at a value that another writer has moved away from the target,
-unless an earlier write of the agent or the watchdog may explain that.
-
 **Cost.** The controller stays paused for up to a scrape interval plus `max_apply_seconds` longer.
 
 **Limit.** If the cap or an outage forces the resume while a push is unconfirmed, the return is repeated until a sample shows it, or two samples move away from it. A constant other value looks like a stuck actuator.
 
-**Tests.** `test_watchdog_resumes_the_controller_after_a_sample_of_its_restore` and the two after it in `tests/agent/test_controller.py`, and `tests/agent/test_resumed_writers.py`.
+**Tests.** `test_watchdog_resumes_the_controller_after_a_sample_of_its_restore` and the two after it in `tests/agent/test_controller.py`.

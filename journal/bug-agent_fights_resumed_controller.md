@@ -1,0 +1,10 @@
+# After an outage of the actuator, the agent's ramp fought the resumed controller without end
+
+**Found by** an independent test of the sidecar, with a slew limit and a direct read-back: 281 writes from 60 to 120 trials after the outage, and a lease that was never released.
+
+**Cause.** Only the read-back after a ramp's last step could yield to another writer. The controller undid the steps before the ramp got there.
+
+**Fix.** After the hold, the ramp ends at a value that another writer has moved away from the target between two readings. A slow or stuck actuator never does that.
+The rule is off while an earlier write of the agent or a watchdog may still take effect.
+
+**Tests.** The first two in `tests/agent/test_resumed_writers.py`.
