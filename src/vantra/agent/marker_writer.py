@@ -57,9 +57,10 @@ class MarkerWriter:
         else:
             self.saved_marker = call.arguments[0]
             self._watchdog_times = call.arguments[0].list_watchdog_times()
-            if self.is_overdue:
+            is_overdue = min(self._watchdog_times, default=math.inf) <= context.now
+            if self.is_overdue or is_overdue:
                 self._expect_watchdog_write()
-                self.is_overdue = min(self._watchdog_times, default=math.inf) <= context.now
+            self.is_overdue = is_overdue
 
     def save_marker(self, marker: Marker) -> None:
         self.is_current = self._call is None and not self.is_failing and marker == self.saved_marker
