@@ -50,7 +50,7 @@ class ChangingPlant:
         self.min_load = -math.inf  # The actuator stops there.
         self.values = {}  # Of all of its parameters.
         self.offline_loops = set()
-        self.has_readback = False  # Of `load`.
+        self.has_readback = False  # Of the sender's parameters.
         self.is_recording = True  # Otherwise the values of the tuners' trials are unknown.
         self.agents = {}
         self.tuner_tasks = {}
@@ -170,6 +170,9 @@ class ChangingPlant:
         self.load = next(iter(values.values()), self.load) if "load" not in values else values["load"]
         self.load = max(self.load, self.min_load)
 
+    def _read_parameters(self):
+        return {x: self.values.get(x, 0.0) for x in self.loops["sender"]["parameters"]} | {"load": self.load}
+
     def _read_channels(self, loop_id):
         readings = {x["id"]: self._rng.gauss(100, 1) for x in self.loops[loop_id].get("channels", ())}
         for name in readings.keys() & self.channel_effects.keys():
@@ -185,9 +188,7 @@ class ChangingPlant:
             loop_id,
             apply=self._apply_values,
             read=functools.partial(self._read_channels, loop_id),
-            read_parameters=(lambda: {"load": self.load})
-            if self.has_readback and loop_id == "sender"
-            else None,
+            read_parameters=self._read_parameters if self.has_readback and loop_id == "sender" else None,
             max_apply_seconds=0,
             clock=deployment.event_loop,
             rng=rng,
