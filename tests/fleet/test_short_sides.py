@@ -9,8 +9,6 @@ from vantra.agent.sender import Sender
 SHORT_LOAD = -0.9
 FIRST_ALERT = [("coupling", "first")]
 
-pytestmark = pytest.mark.xfail(strict=True, reason="short_side_misstates_other_push")
-
 
 @pytest.fixture
 def plant():

@@ -13,7 +13,14 @@ from vantra.agent.outbox import Outbox
 from vantra.agent.pulse_history import PulseHistory
 from vantra.agent.push import ACQUIRE_LEAD_TRIALS, MAX_EDGE_DELAY_TRIALS, Push
 from vantra.fleet.model import Loop
-from vantra.protocol.messages import GuardrailViolation, HoldProgress, LeaseDenied, LeaseGranted, ReleaseLease
+from vantra.protocol.messages import (
+    APPLIED_FRACTION_DIGITS,
+    GuardrailViolation,
+    HoldProgress,
+    LeaseDenied,
+    LeaseGranted,
+    ReleaseLease,
+)
 from vantra.protocol.records import VoidReason
 from vantra.protocol.rounds import Experiment
 
@@ -23,8 +30,6 @@ URGENT_REASONS = frozenset(
 )
 # A timer may fire slightly early, and a clock request before the end of a phase would not verify it.
 _VERIFICATION_DELAY_SECONDS = 1e-3
-# A smaller amplitude restarts a pair's tests, which the last digits of a reading must not do.
-_FRACTION_DIGITS = 2
 
 
 class Sender:
@@ -271,9 +276,10 @@ class Sender:
             for name, value in planned.items()
             if value != neutral[name] and not (name in steps and applied[name] == target[name])
         ]
-        if (fraction := round(min([1.0, *fractions]), _FRACTION_DIGITS)) <= 0:
+        if (fraction := round(min([1.0, *fractions]), APPLIED_FRACTION_DIGITS)) <= 0:
             return replace(release, pulses=(), void_reason=VoidReason.ACTUATOR_ERROR)
-        return replace(release, applied_fraction=fraction)
+        reported_values = tuple(applied_values) if fraction < 1 else ()
+        return replace(release, applied_fraction=fraction, applied_values=reported_values)
 
     def _finish_push(self, push: Push) -> None:
         release = push.release

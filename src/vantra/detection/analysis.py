@@ -19,6 +19,7 @@ from vantra.detection.inference.segments import SegmentBuilder, ValidatedSegment
 from vantra.detection.inference.washout import count_missed_washout, record_washouts
 from vantra.detection.kernels import compile_detector
 from vantra.detection.ledger import Ledger, Suspect
+from vantra.detection.push_amplitudes import record_amplitudes
 from vantra.detection.receiver import open_pairs, summarize_demand
 from vantra.detection.signal.sensor import assume_dead_band, compute_visible_fraction
 from vantra.protocol.records import LeaseState, Observation, VoidReason
@@ -253,6 +254,7 @@ class _HoldAnalyzer:
             pair = ledger.pairs[sender]
             if not is_valid:
                 continue
+            record_amplitudes(pair, ledger.topology.loops[pair.sender], push, probe)
             if push.experiment.amplitude < pair.amplitude:
                 # A response need not be linear, so estimates at a larger amplitude no longer apply.
                 for other in ledger.channels:

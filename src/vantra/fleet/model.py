@@ -30,6 +30,10 @@ class Resource(_Configuration, frozen=True):
     kind: str = ""
 
 
+# Each entry has a probe index, a parameter of that probe, and the parameter's amplitude under it.
+ParameterAmplitudes = tuple[tuple[int, str, float], ...]
+
+
 class Parameter(_Configuration, frozen=True):
     low: float
     neutral: float
@@ -107,13 +111,19 @@ class Loop(_Configuration, frozen=True):
     def get_neutral_values(self) -> dict[str, float]:
         return {name: parameter.neutral for name, parameter in self.parameters.items()}
 
-    def compute_push_values(self, probe_index: int, amplitude: float = 1.0) -> dict[str, float]:
-        """Return the values at `amplitude` (0 to 1) between neutral and the probe's extremes."""
+    def compute_push_values(
+        self, probe_index: int, amplitude: float = 1.0, overrides: ParameterAmplitudes = ()
+    ) -> dict[str, float]:
+        """Return the values at `amplitude` (0 to 1) between neutral and the probe's extremes.
+
+        A parameter with an entry for the probe in `overrides` has that amplitude instead.
+        """
+        amplitudes = {name: value for index, name, value in overrides if index == probe_index}
         probe = self.list_probes()[probe_index]
         values = self.get_neutral_values()
         for name, level in probe.items():
             extreme: float = getattr(self.parameters[name], level)
-            values[name] = extreme - (1 - amplitude) * (extreme - values[name])
+            values[name] = extreme - (1 - amplitudes.get(name, amplitude)) * (extreme - values[name])
         return values
 
     def compute_ramp_seconds(self) -> float:

@@ -17,6 +17,9 @@ PROTOCOL_VERSION = 1
 FEATURE_LEVEL = 1
 AGENT_PATH = "/v1/agent"
 
+# A smaller amplitude restarts a pair's tests, which the last digits of a reading must not do.
+APPLIED_FRACTION_DIGITS = 2
+
 
 class Message(msgspec.Struct, frozen=True, tag=True):
     pass
@@ -92,7 +95,8 @@ class ReleaseLease(Message, frozen=True):
     incarnation: str | None = None
     # The smallest fraction of a planned push that was in force. Rounding to a declared step does not count.
     applied_fraction: float = 1.0
-    # For `Experiment.push_values`, each pulse's values in force; empty if they were the planned ones.
+    # Each pulse's values in force. Empty if they were the planned ones, or for probes if `applied_fraction`
+    # is 1.
     applied_values: tuple[dict[str, float], ...] = ()
     # Writes that may have taken effect out of order. Each counts against `max_pushes_per_day`.
     late_write_count: int = 0

@@ -205,7 +205,7 @@ def _find_partial_change(
         return None
     is_clear_harm = harm is not None and is_above_min_effect(find_receiver(topology, verdict), harm)
     if not baseline.effects:
-        if verdict.amplitude > baseline.amplitude:
+        if verdict.has_larger_push(baseline):
             return "rebased"
         return "grown" if is_clear_harm else None
     change = _find_change(topology, baseline, verdict, harm, is_converted=False)
@@ -235,7 +235,7 @@ def _find_change(
     if is_converted:  # A clearance rules out every effect of at least `min_effect`.
         return "resolved" if is_covered else None
     # A larger amplitude explains any growth, so later verdicts need a reference of that amplitude.
-    default = "rebased" if harm and verdict.amplitude > reference.amplitude else None
+    default = "rebased" if harm and verdict.has_larger_push(reference) else None
     return next((x.kind for x in list_effect_changes(topology, reference, verdict) if x.before), default)
 
 

@@ -43,8 +43,8 @@ def exceeds_curves(topology: Topology, diagnosis: DiagnosisRecord, verdict: Verd
                 continue
             if excess > MIN_CHANGE_FRACTION * abs(effect.effect):
                 return True
-            if verdict.amplitude < 1:  # An actuator may have rounded the push to a larger one.
-                continue
+            if max(verdict.amplitude, verdict.get_probe_amplitude(effect.probe_index)) < 1:
+                continue  # An actuator may have rounded the push to a larger one.
             margin = max(
                 MIN_EXCESS_FRACTION * abs(effect.effect),
                 SIGNIFICANT_STANDARD_ERRORS * math.hypot(error, interaction_error),
@@ -128,7 +128,9 @@ def _list_pushes(
     for effect in verdict.effects:
         is_listed = (effect.channel, effect.moment) == (channel.channel, channel.moment)
         if is_listed and effect.probe_index < sender.probe_count:
-            values = sender.compute_push_values(effect.probe_index, verdict.amplitude)
+            values = sender.compute_push_values(
+                effect.probe_index, verdict.amplitude, verdict.parameter_amplitudes
+            )
             names = sender.list_probes()[effect.probe_index]
             pushes.append((effect, {x: (sender.parameters[x].neutral, values[x]) for x in names}))
     return pushes

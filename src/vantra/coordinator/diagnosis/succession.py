@@ -118,7 +118,7 @@ def retain_protection(
         and list_measurable_effects(fleet, old)
         and (old.receiver in harmed or may_harm(fleet, old))
         # A harm that only the diagnosis has found is not refuted by another helpful verdict.
-        and not (may_harm(fleet, old) and _is_only_helpful(fleet, couplings.get(old.receiver), old.amplitude))
+        and not (may_harm(fleet, old) and _is_only_helpful(fleet, couplings.get(old.receiver), old))
     ]
     if not (limits and unmeasured):
         return diagnosis
@@ -170,11 +170,11 @@ def _retain_unmeasurable_harms(
     )
 
 
-def _is_only_helpful(fleet: FleetVersion, coupling: Verdict | None, amplitude: float) -> bool:
-    """Return whether `coupling` rules out a harm of `min_effect` for pushes of up to `amplitude`."""
+def _is_only_helpful(fleet: FleetVersion, coupling: Verdict | None, old: Verdict) -> bool:
+    """Return whether `coupling` rules out a harm of `min_effect` for the pushes of `old`."""
     return (
         coupling is not None
-        and coupling.amplitude >= amplitude
+        and not old.has_larger_push(coupling)
         and not (coupling.is_provisional or needs_retest(fleet, coupling) or may_harm(fleet, coupling))
     )
 

@@ -110,7 +110,9 @@ def is_measurable(fleet: FleetVersion, old: Verdict, effect: Effect) -> bool:
         list_successor_channels(
             topology, effect.channel, old, [x.id for x in topology.loops[old.receiver].channels]
         )
-        and list_covering_probes(old_sender, effect.probe_index, old.amplitude, sender, 1.0)
+        and list_covering_probes(
+            old_sender, effect.probe_index, old.amplitude, sender, 1.0, old.parameter_amplitudes
+        )
     )
 
 

@@ -37,10 +37,13 @@ def is_push_covered(topology: Topology, effect: Effect, source: Verdict, other: 
     """
     old, new = (topology.find_sender(x.sender, x.decided_at) for x in (source, other))
     receiver = find_receiver(topology, source)
+    overrides = source.parameter_amplitudes, other.parameter_amplitudes
     return all(
         any(
             index < (other.probe_count or math.inf)
-            for index in list_covering_probes(old, x.probe_index, source.amplitude, new, other.amplitude)
+            for index in list_covering_probes(
+                old, x.probe_index, source.amplitude, new, other.amplitude, *overrides
+            )
         )
         for x in (effect, *source.list_effects())
         if x == effect or (_get_group(x) == _get_group(effect) and is_above_min_effect(receiver, x, 0.0))
@@ -134,7 +137,7 @@ def list_effect_changes(
                 changes.append(EffectChange("new", None, after))
         elif before and after:
             if abs(after.effect) > abs(before.effect) or is_push_covered(topology, before, old, new):
-                changes += _compare_sizes(before, after, new.amplitude - old.amplitude)
+                changes += _compare_sizes(before, after, old, new)
         elif before and is_effect_ruled_out(topology, before, old, new):
             changes.append(EffectChange("resolved", before, None))
         elif after and _is_new_effect(topology, after, old, new):
@@ -158,7 +161,7 @@ def list_harm_changes(
     for key in old_harms | new_harms if old.effects and new.effects else ():
         before, after = old_harms.get(key), new_harms.get(key)
         if before and after and key[0] not in converted:
-            changes += _compare_sizes(before, after, new.amplitude - old.amplitude)
+            changes += _compare_sizes(before, after, old, new)
         elif after and not before and _lacks_harm(topology, old, after, new):
             changes.append(EffectChange("new", None, after))
         elif before and not after and key[0] not in converted and _lacks_harm(topology, new, before, old):
@@ -170,7 +173,7 @@ def _lacks_harm(topology: Topology, verdict: Verdict, harm: Effect, source: Verd
     """Return whether `verdict` would list `harm`, an effect of `source`, if it had existed."""
     return (
         not verdict.is_provisional
-        and verdict.amplitude >= source.amplitude
+        and verdict.get_probe_amplitude(harm.probe_index) >= source.get_probe_amplitude(harm.probe_index)
         and harm.probe_index < (verdict.probe_count or math.inf)
         and _is_clear_harm(topology, harm, source)
     )
@@ -182,8 +185,10 @@ def _is_clear_harm(topology: Topology, effect: Effect, verdict: Verdict) -> bool
     return is_above_min_effect(receiver, effect) and is_effect_harmful(receiver, effect) is not False
 
 
-def _compare_sizes(before: Effect, after: Effect, amplitude_change: float) -> list[EffectChange]:
+def _compare_sizes(before: Effect, after: Effect, old: Verdict, new: Verdict) -> list[EffectChange]:
     growth = abs(after.effect) - abs(before.effect)
+    probe_index = (after if growth > 0 else before).probe_index
+    amplitude_change = new.get_probe_amplitude(probe_index) - old.get_probe_amplitude(probe_index)
     if not _is_different(before, after) or growth * amplitude_change > 0:
         return []
     return [EffectChange("grown" if growth > 0 else "shrunk", before, after)]

@@ -46,7 +46,7 @@ def describe_verdict(fleet: FleetVersion, verdict: Verdict) -> VerdictView:
     channel = find_channel(receiver, verdict.channel)
     has_new_sender = fleet.record.is_sender_outdated(verdict)
     pushes = {
-        index: sender.compute_push_values(index, verdict.amplitude)
+        index: sender.compute_push_values(index, verdict.amplitude, verdict.parameter_amplitudes)
         for index in range(0 if has_new_sender else sender.probe_count)
     }
     probe_count = verdict.probe_count or len(sender.probes) or _FORMAT_1_DEFAULT_PROBE_COUNT

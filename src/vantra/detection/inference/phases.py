@@ -40,8 +40,15 @@ class Push(msgspec.Struct, frozen=True):
         return self.start, self.end
 
 
+class Shortfall(msgspec.Struct, frozen=True):
+    """An experiment in which the actuator stopped short of a planned value."""
+
+    planned_amplitude: float
+    lease: Lease
+
+
 class CompletedPush(Push, frozen=True):
-    experiment: Experiment  # Its `amplitude` is the one that was in force.
+    experiment: Experiment  # Its `amplitude` is the smallest that was in force.
     token: int
     sender_hold: tuple[float, float]  # Empty if the sender has not reported it.
     edges: FloatArray  # The (start, end) of each pulse: the midpoints of the reported bounds.
@@ -50,6 +57,7 @@ class CompletedPush(Push, frozen=True):
     # For each pulse, a half-open interval that contains only the times of readings certainly taken during it.
     reading_intervals: list[tuple[float, float]]
     applied_values: tuple[dict[str, float], ...] = ()  # Those in force for `experiment.push_values`.
+    shortfall: Shortfall | None = None  # None if every parameter reached its planned value.
 
     def get_window(self) -> tuple[float, float]:
         return self.possible_edges.item(0), self.possible_edges.item(-1)
@@ -109,11 +117,22 @@ def list_pushes(observation: Observation, context: HoldContext) -> tuple[list[Pu
                 hold = lease.sender_hold or (start, start)
                 intervals = [_find_reading_interval(observation, pulse) for pulse in lease.pulses]
                 values = _list_applied_values(lease, experiment)
-                if lease.applied_fraction < 1:
+                shortfall = Shortfall(experiment.amplitude, lease) if lease.applied_fraction < 1 else None
+                if shortfall:
                     amplitude = experiment.amplitude * lease.applied_fraction
                     experiment = msgspec.structs.replace(experiment, amplitude=amplitude)
                 push = CompletedPush(
-                    sender, resources, start, end, experiment, lease.token, hold, *edges, intervals, values
+                    sender,
+                    resources,
+                    start,
+                    end,
+                    experiment,
+                    lease.token,
+                    hold,
+                    *edges,
+                    intervals,
+                    values,
+                    shortfall,
                 )
                 pushes.append(push)
                 if sender != observation.loop and _has_sender_left(push, observation, context.round_index):
