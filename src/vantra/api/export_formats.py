@@ -21,7 +21,7 @@ _LAST_COLUMNS = {
         (
             *("tokens", "probe_count", "effects", "bounds", "unheld_loops", "covered_pushes"),
             *("longest_push_seconds", "is_provisional", "covered_hours", "evidence_spans", "earlier_bounds"),
-            *("revised_at", "noise_units"),
+            *("revised_at", "noise_units", "parameter_amplitudes"),
         ),
         1,
     )

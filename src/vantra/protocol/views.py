@@ -9,7 +9,7 @@ import msgspec
 from msgspec.structs import astuple
 
 from vantra.fleet.difference import FleetDifference
-from vantra.fleet.model import Loop
+from vantra.fleet.model import Loop, ParameterAmplitudes
 from vantra.protocol.reasons import ReasonDescription
 from vantra.protocol.verdicts import EvidenceTrace, TimeSpan, UndecidedReason, Verdict
 
@@ -93,6 +93,7 @@ class VerdictFields(msgspec.Struct, frozen=True, gc=False):
     is_provisional: bool
     revised_at: float | None
     noise_units: tuple[tuple[str, float], ...]
+    parameter_amplitudes: ParameterAmplitudes
     evidence_spans: tuple[TimeSpan, ...]
     effects: Sequence[EffectRow]
     bounds: Sequence[BoundRow]
