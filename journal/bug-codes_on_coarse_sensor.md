@@ -16,8 +16,9 @@ Either makes a frequent value exact, and the existing shares decide whether it i
 **Cost.** Such a sensor's other pairs stay without a verdict, as on a coarse sensor without codes. They used to be cleared with bounds of over 14.
 
 **What failed.** Recognizing values nearer than 30 usual changes stalled recorded series. The first version of the fix took real levels for codes in 12 holds of about 115 random fleets
-with intermittent loads, large steps and delays. So each code must also adjoin the neutral level and no adjacent step, and a lattice counts only if a single reading has moved by its quantum.
+with intermittent loads, large steps and delays. So each code must also adjoin the neutral level and no adjacent step, and a lattice counts only if a single reading has moved by its quantum, or if earlier holds have the same.
+Without that last case, the second row cleared 1 of 5 further seeds.
 
 **Left.** A code on the lattice is recognized only in a hold where it interrupts a pushed level twice. A pair that is cleared before that states a large bound.
 
-**Tests.** The last three of `tests/detection/test_frequent_codes.py`.
+**Tests.** The last four of `tests/detection/test_frequent_codes.py`.

@@ -18,6 +18,7 @@ and one that is high after the probe's pulses too. While the last is possible, n
 three loops held for 54 hours instead of 45 in 60 rounds, and as many pairs were open.
 
 **Left.** In the second row, the pair stays open, mostly as a suspect. A hold of the default cap has no room for a train after such a washout.
+With a release of 15 trials, 1 of 20 verdicts also listed the other probe, at 440 ± 370, against none before. In a trace of that seed, the score for delays credited that probe with the released timeouts.
 
 **What failed.** The washout's last 10 readings as the reference cleared 8 of 30 seeds, against 2. Masking a probe after two changed washouts cleared 1 or 2.
 The pooled score at the looks alone cleared 1 of 5, through a steady washout.

@@ -109,3 +109,11 @@ def test_intermittent_load_on_a_coarse_sensor_is_no_error_code(load):
     for _ in range(50):
         values, is_neutral, phases = build_coarse_hold(rng)
         assert not find_coarse_codes(values + load * (rng.random(len(values)) < 0.4), is_neutral, phases)
+
+
+def test_quantum_of_earlier_holds_shows_a_code_in_a_hold_without_noise():
+    phases = np.arange(28) // 4
+    values = np.array([98.0, 399, 98, -203, 98, 112, 98])[phases]
+    values[(phases % 2 == 0) & (np.arange(28) % 2 == 1)] = -1
+    assert not find_coarse_codes(values, phases % 2 == 0, phases)
+    assert find_coarse_codes(values, phases % 2 == 0, phases, 7.0) == [-1]

@@ -58,6 +58,14 @@ def test_late_release_of_timeouts_is_not_cleared_on_a_channel_with_timeouts_at_n
         assert not verdict or verdict.coupled, (seed, verdict)
 
 
+def test_first_late_timeout_keeps_the_pair_open():
+    response = Response("ab", outlier_rate=0.6, delay=16)
+    verdicts = [
+        ResponseSweep("ab", [response], x).run_rounds(6).get(("a", "b")) for x in (10, 29, 104, 109, 114)
+    ]
+    assert sum(not x.coupled for x in verdicts if x) <= 1  # A hold may end before the first timeout.
+
+
 def test_rate_model_without_usable_readings_prefers_no_shape():
     model = RateModel.__new__(RateModel)
     model._is_isolated, model._is_other = np.ones(3), np.ones(3, bool)

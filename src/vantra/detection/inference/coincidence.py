@@ -12,15 +12,17 @@ from numpy.typing import NDArray
 
 from vantra.detection.channel import CERTAIN_SCORE, ChannelState
 from vantra.detection.evidence import Table
-from vantra.detection.inference.exact_values import measure_rate_changes
+from vantra.detection.inference.exact_values import build_rate_scorer, measure_rate_changes
 from vantra.detection.signal import events, kalman
 from vantra.detection.signal.events import Events
 from vantra.detection.signal.regression import SegmentFit
+from vantra.detection.signal.responses import MAX_LONG_DELAY_TRIALS
 from vantra.experiment.lag import FloatArray
 
 # In standard deviations of a change. Normal noise reaches it once in 150,000 readings, and a step of 10
 # noise units 199 times of 200.
 EVENT_SCORE = 4.5
+MIN_EXTREME_SCORE = 100.0  # In standard deviations. Heavy-tailed noise seldom reaches it.
 
 
 class Coincidences(NamedTuple):
@@ -31,6 +33,7 @@ class Coincidences(NamedTuple):
     # The channel has outliers, and the pushed readings are too few to show that they do not become frequent.
     is_rate_open: NDArray[np.bool_]
     history: list[Events]  # By fit, without the error codes.
+    has_late_extremes: bool = False  # A test is open because extreme readings have followed its pulses.
 
 
 def compute_min_event(channel: ChannelState) -> float:
@@ -89,6 +92,39 @@ def _score_with_responses(
     return events.score_coincidence(history, sender, probe, channel.own_lag, channel.period_seconds)
 
 
+def _list_extremes(channel: ChannelState, fits: Sequence[SegmentFit]) -> list[Events]:
+    """Return the readings that may be a channel's first timeouts, or nothing if there is none."""
+    history = []
+    for fit in fits:
+        sizes = np.abs(fit.residuals - np.median(fit.residuals))
+        # The misfit of a response is smaller than that response.
+        response_range = np.ptp(fit.design.values - fit.residuals)
+        limit = max(MIN_EXTREME_SCORE * channel.quiet_scale / fit.design.scale, 2 * response_range)
+        history.append(Events(fit.segment, fit.design.times, sizes > limit))
+    return history if any(x.is_event.any() for x in history) else []
+
+
+def _mark_late_extremes(
+    channel: ChannelState, fits: Sequence[SegmentFit], keys: Sequence[tuple[int, int]]
+) -> NDArray[np.bool_]:
+    """Mark the tests that may make extreme readings frequent after a delay. A few pass for spikes."""
+    if not (history := _list_extremes(channel, fits)):
+        return np.zeros(len(keys), bool)
+    scorer, limit = build_rate_scorer(channel, history), math.log(1 - channel.settings.detection_probability)
+    delays = np.array([0.0, channel.own_lag.delay + MAX_LONG_DELAY_TRIALS * channel.trial_seconds])
+
+    def may_cause_all(key: tuple[int, int]) -> bool:
+        """Otherwise the channel has such spikes anyway, and waiting for them would double its holds."""
+        return all(
+            events.mark_pulses(times[is_event], events.list_edges(segment, *key) + delays).all()
+            for segment, times, is_event in history
+        )
+
+    return np.array(
+        [may_cause_all(x) and scorer.score_probe(*x).smallest_change_score > limit for x in keys], bool
+    )
+
+
 def measure_coincidences(channel: ChannelState, fits: Sequence[SegmentFit], tests: Table) -> Coincidences:
     lag, period_seconds = channel.own_lag, channel.period_seconds
     positions = {key: index for index, key in enumerate(tests[["sender", "probe"]].tolist())}
@@ -117,4 +153,6 @@ def measure_coincidences(channel: ChannelState, fits: Sequence[SegmentFit], test
         rate_scores, _, smallest_scores, _ = np.transpose(measure_rate_changes(channel, list(positions)))
         scores = np.maximum(scores, rate_scores)
         is_rate_open |= smallest_scores > math.log(1 - channel.settings.detection_probability)
+    elif (is_late := _mark_late_extremes(channel, fits, list(positions))).any():
+        return Coincidences(scores, residual_scores, is_rate_open | is_late, changes, has_late_extremes=True)
     return Coincidences(scores, residual_scores, is_rate_open, changes)

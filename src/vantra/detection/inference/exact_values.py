@@ -153,7 +153,7 @@ def mark_other_responses(
     return is_marked
 
 
-def _build_rate_scorer(channel: ChannelState, history: Sequence[events.Events]) -> RateScorer:
+def build_rate_scorer(channel: ChannelState, history: Sequence[events.Events]) -> RateScorer:
     return RateScorer(history, channel.own_lag.delay, channel.trial_seconds, channel.max_hold_seconds)
 
 
@@ -179,8 +179,7 @@ def measure_rate_changes(channel: ChannelState, keys: Sequence[tuple[int, int]])
     @functools.cache
     def list_scorers(key: tuple[int, int] | None) -> list[RateScorer]:
         return [
-            _build_rate_scorer(channel, [_drop_other_responses(channel, x, key) for x in y])
-            for y in histories
+            build_rate_scorer(channel, [_drop_other_responses(channel, x, key) for x in y]) for y in histories
         ]
 
     changes = (
@@ -199,7 +198,7 @@ def is_rate_release_possible(channel: ChannelState, key: tuple[int, int], max_re
 
 
 def _is_caused(channel: ChannelState, codes: Sequence[float]) -> bool:
-    scorer = _build_rate_scorer(channel, _list_occurrences(channel, codes))
+    scorer = build_rate_scorer(channel, _list_occurrences(channel, codes))
     keys = channel.tests[["sender", "probe"]].tolist()
     # Any of the channel's tests could have reached the score, at any delay.
     min_score = events.SIGNIFICANT_SCORE + math.log(len(keys)) / 2 + math.log(1 + MAX_EXCESS_DELAY_TRIALS)
@@ -229,7 +228,9 @@ def _learn_frequent_values(
         pulses, times = np.frombuffer(segment.pulses, PULSE_DTYPE), segment.get_readings()[0]
         holds.append((_load_values(segment), _mark_neutral_times(times, pulses["start"], pulses["end"])))
     known, is_unknown = sensor.isolated_values, ~np.isin(values, sensor.list_error_codes())
-    coarse_codes = find_coarse_codes(values[is_unknown], is_neutral[is_unknown], phases[is_unknown])
+    coarse_codes = find_coarse_codes(
+        values[is_unknown], is_neutral[is_unknown], phases[is_unknown], sensor.quantum
+    )
     for value, is_code in find_frequent_values(holds, coarse_codes).items():
         known[value] = max(known.get(value, 0), MIN_SPONTANEOUS_COUNT * is_code)
 

@@ -153,6 +153,7 @@ def write_irregularities(
     is_selected = is_known | is_unexplained | (tests["score"] > SUSPECT_SCORE)
     if channel.model.sensor.isolated_values:
         is_selected |= coincidences.scores > SIGNIFICANT_SCORE
+    if channel.model.sensor.isolated_values or coincidences.has_late_extremes:
         trials = count_excluded_delays(channel.trial_seconds, channel.max_hold_seconds)
         delay = channel.own_lag.delay + trials * channel.trial_seconds
         tests["delay"] = np.maximum(tests["delay"], delay * (coincidences.is_rate_open & is_open))

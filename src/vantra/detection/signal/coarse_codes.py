@@ -41,6 +41,7 @@ def _are_codes(
     phases: NDArray[np.intp],
     level: float,
     codes: FloatArray,
+    known_quantum: float,
 ) -> bool:
     """Return whether the hold's other readings are those of a coarse sensor with the neutral `level`."""
     is_code = np.isin(values, codes)
@@ -64,8 +65,8 @@ def _are_codes(
     is_off_lattice = np.abs(multiples - np.rint(multiples)) > MIN_LATTICE_OFFSET
     # Levels can share a multiple of the quantum by chance, but noise moves single readings by the quantum.
     steps = np.rint(np.diff(values[~is_code]) / quantum)
-    has_noise = (steps[1:] * steps[:-1] == -1).any()
-    if len(distinct) >= MIN_LATTICE_COUNT and has_noise and is_off_lattice.any():
+    is_verified = (steps[1:] * steps[:-1] == -1).any() or np.isclose(known_quantum / quantum, 1.0)
+    if len(distinct) >= MIN_LATTICE_COUNT and is_verified and is_off_lattice.any():
         return True
     # Noise can reach a value that lies between the neutral level and the pushed one from both of them.
     is_pushed = ~np.isin(values, values[is_neutral]) & (np.abs(values - level) > NOISE_QUANTA * quantum)
@@ -77,9 +78,12 @@ def _are_codes(
 
 
 def find_coarse_codes(
-    values: FloatArray, is_neutral: NDArray[np.bool_], phases: NDArray[np.intp]
+    values: FloatArray, is_neutral: NDArray[np.bool_], phases: NDArray[np.intp], known_quantum: float = 0.0
 ) -> list[float]:
-    """Return the codes among one hold's `values`. `phases` has the number of pulse edges before each."""
+    """Return the codes among one hold's `values`. `phases` has the number of pulse edges before each.
+
+    `known_quantum` is that of the earlier holds, or 0.
+    """
     distinct, counts = np.unique(values, return_counts=True)
     counts *= np.isin(distinct, values[is_neutral])
     indexes = counts.argsort()[-1 - MAX_CLUSTER_SIZE :]
@@ -89,7 +93,8 @@ def find_coarse_codes(
         others = frequent[np.abs(frequent - level).argsort()[1:]]
         sets = (others[index:] for index in range(len(others)))
         if codes := next(
-            (x.tolist() for x in sets if _are_codes(values, is_neutral, phases, level, x)), None
+            (x.tolist() for x in sets if _are_codes(values, is_neutral, phases, level, x, known_quantum)),
+            None,
         ):
             candidates.add(tuple(sorted(codes)))
     return list(candidates.pop()) if len(candidates) == 1 else []
