@@ -9,7 +9,7 @@ Of 30 pairs, 6 were cleared and 24 were coupled. The bounds state a `lag_seconds
 In the one seed that was traced, the holds with a washout ended at most 11 readings after a pulse began, before its timeouts were due. If a hold does contain a few, they can pass for spikes.
 
 **Partial fix.** If every extreme reading of a channel lies within 20 trials after one probe's pulses, that probe must exclude a rise of their rate at each delay, like one on a channel with timeouts.
-A reading is extreme from 100 noise units and twice the fitted responses. Channels without one are not affected.
+A reading is extreme from 100 noise units and twice the fitted responses. Channels without one are not affected, nor are coarse sensors: in a hold of 95% error codes, the rule took the real readings for extremes, and two pairs stayed open.
 
 | cleared | 2 loops, 60% after 16 trials, 50 seeds | 4 loops, 40% after 12 trials, 20 seeds | held hours of 3 uncoupled loops with 1% and 5% huge spikes |
 | --- | --- | --- | --- |

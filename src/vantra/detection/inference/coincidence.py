@@ -108,7 +108,8 @@ def _mark_late_extremes(
     channel: ChannelState, fits: Sequence[SegmentFit], keys: Sequence[tuple[int, int]]
 ) -> NDArray[np.bool_]:
     """Mark the tests that may make extreme readings frequent after a delay. A few pass for spikes."""
-    if not (history := _list_extremes(channel, fits)):
+    # A hold of adjacent error codes passes for a coarse sensor, and its few real readings for extremes.
+    if channel.model.sensor.is_coarse or not (history := _list_extremes(channel, fits)):
         return np.zeros(len(keys), bool)
     scorer, limit = build_rate_scorer(channel, history), math.log(1 - channel.settings.detection_probability)
     delays = np.array([0.0, channel.own_lag.delay + MAX_LONG_DELAY_TRIALS * channel.trial_seconds])
