@@ -35,6 +35,7 @@ MIN_DIFFERENCE_COUNT = 24
 MIN_PRECISE_COUNT = 75  # Changes from which the noise unit has a standard error of a tenth.
 # `_collect_differences` accepts each less strict source of the noise unit after this many more holds.
 HOLDS_PER_FALLBACK = 4
+MAX_UNTESTED_HOLD_COUNT = 3 * HOLDS_PER_FALLBACK  # After these, a retest has exhausted all three sources.
 # A neighbor that no probe reveals must not enter the noise unit. Unlike bursts, it lifts many changes.
 # These limit a hold's changes against those of stricter sources: with neighbors' logs, and without.
 MAX_CHANGE_RATIOS = (2.5, 1.5)
@@ -77,6 +78,19 @@ def _mark_quiet_readings(channel: ChannelState, fit: SegmentFit, unscreened: set
     return np.asarray(
         (design.times > limits[:, :1]) & (design.times <= limits[:, 1:]) & (design.added_variances < 0.1)
     )
+
+
+def _list_untested_explorers(channel: ChannelState, fit: SegmentFit, measured: set[int]) -> set[int]:
+    """Return the explorers that a retest has not `measured`, if the readings have become far noisier.
+
+    Their clearances are of a plant that may have changed since. They count again if they never hold.
+    """
+    if len(channel.model.segments) >= MAX_UNTESTED_HOLD_COUNT:
+        return set()
+    limit = MAX_UNIT_RATIO**3 * channel.model.noise.reference_unit
+    untested = set(fit.design.explorers["sender"].tolist()) - measured
+    is_noisier = untested and limit and estimate_unit(np.diff(fit.residuals)) * fit.design.scale > limit
+    return untested if is_noisier else set()
 
 
 def _mark_spread_changes(channel: ChannelState, fit: SegmentFit) -> NDArray[np.bool_]:
@@ -250,7 +264,11 @@ def _collect_differences(
     variances = survey.estimate_hidden_variances(
         channel.model.survey, list(list_curves(channel)), channel.model.noise.unit
     )
-    quiet_marks = [_mark_quiet_readings(channel, fit, unscreened) for fit in fits]
+    measured = set[int]().union(*(x.list_measured_senders() for x in channel.model.segments))
+    quiet_marks = [
+        _mark_quiet_readings(channel, x, unscreened | _list_untested_explorers(channel, x, measured))
+        for x in fits
+    ]
     has_reference = sum(int(is_quiet[1].sum()) for is_quiet in quiet_marks) >= MIN_PRECISE_COUNT
     bounds = {} if has_reference else _bound_exploration_variances(channel)
     changes, marks, series, index_offset = [], [], [], 0
