@@ -157,11 +157,33 @@ def build_rate_scorer(channel: ChannelState, history: Sequence[events.Events]) -
     return RateScorer(history, channel.own_lag.delay, channel.trial_seconds, channel.max_hold_seconds)
 
 
+def _list_tripping_senders(channel: ChannelState) -> set[int]:
+    """Return the confirmed senders whose responses reach halfway to an isolated value."""
+    gap = min(
+        (abs(x - channel.model.baseline) for x in channel.model.sensor.isolated_values), default=math.inf
+    )
+    return {sender for sender, x in channel.model.neighbors.items() if x.is_confirmed and 2 * x.size > gap}
+
+
+def _mark_other_trips(channel: ChannelState, history: events.Events, sender: int | None) -> NDArray[np.bool_]:
+    """Mark the responses to the pulses of the tripping senders other than `sender`.
+
+    Rounds can repeat the order of two senders' pulses, so those trips would pass for a delayed response.
+    """
+    is_marked = np.zeros(len(history.times), bool)
+    for other in _list_tripping_senders(channel) - {sender}:
+        lag = channel.model.neighbors[other].lag or channel.own_lag
+        offsets = np.array([lag.delay, lag.total_seconds + channel.period_seconds])
+        is_marked |= events.mark_pulses(history.times, events.list_edges(history.segment, other) + offsets)
+    return is_marked
+
+
 def _drop_other_responses(
     channel: ChannelState, history: events.Events, key: tuple[int, int] | None
 ) -> events.Events:
     """Against the readings of another response, a probe without any would seem to lower the rate."""
     is_kept = ~mark_other_responses(channel, history.segment, history.times, key)
+    is_kept &= ~_mark_other_trips(channel, history, key[0] if key else None)
     return events.Events(history.segment, history.times[is_kept], history.is_event[is_kept])
 
 
@@ -175,6 +197,8 @@ def measure_rate_changes(channel: ChannelState, keys: Sequence[tuple[int, int]])
     shaped_keys = {
         (sender, x) for sender, neighbor in channel.model.neighbors.items() for x in neighbor.shapes
     }
+    tripping_senders = _list_tripping_senders(channel)
+    shaped_keys |= {x for x in keys if x[0] in tripping_senders}
 
     @functools.cache
     def list_scorers(key: tuple[int, int] | None) -> list[RateScorer]:
