@@ -28,13 +28,23 @@ def test_wait_for_a_vetoing_loop_does_not_grow_with_the_trial_length():
         assert await harness.read_reasons() == dict.fromkeys(["ab", "ba"], UndecidedReason.OWNER_VETO)
 
 
-@pytest.mark.parametrize("period_trials", [30, 50, 70])
-def test_periodic_veto_delays_no_clearance_by_a_backoff(monkeypatch, period_trials):
+@pytest.mark.parametrize(
+    ("period_trials", "own_gain"),
+    [
+        *((x, 300.0) for x in (30, 50, 70)),
+        pytest.param(
+            50,
+            0.0,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="veto_blocks_slow_channel"),
+        ),
+    ],
+)
+def test_periodic_veto_delays_no_clearance_by_a_backoff(monkeypatch, period_trials, own_gain):
     def can_participate():
         return (asyncio.get_running_loop().time() / 15 + 10) % period_trials >= 2
 
     set_agent_options(monkeypatch, "a", can_participate=can_participate)
-    harness = SweepHarness([*map(build_loop, "ac")], own_gain=300.0, min_rest_seconds=75.0)
+    harness = SweepHarness([*map(build_loop, "ac")], own_gain=own_gain, min_rest_seconds=75.0)
 
     @harness.run_script
     async def run_test():
