@@ -1,25 +1,15 @@
-# A step that is released 30 trials late was once cleared
+# A washout that no trial preceded cleared a step that is released late
 
-Status: open
+**Found by** an independent test of verdicts on real processes. A load rises by 50 noise units above position 0.3 and returns 30 trials later. One of 5 pairs was cleared with a bound of 1.04.
 
-**Found by** an independent test of verdicts on real processes. A load rises by 50 noise units above position 0.3, which the sender's trials reach, and returns 30 trials later.
-One of 5 pairs was cleared with a bound of 1.04, although [washouts](bug-slow_release_below_trials_cleared.md) cover that release. It was seen once.
+**Cause.** A steady washout covered all of the sender's looks. But it is also steady if no trial before its hold has started the response, as after a rest of 5 trials.
+The looks were masked at a level of 150, and the washout was steady at 100. The pair is then cleared if the harmful probe is not pushed in that hold: it is already cleared, or its experiment is void.
 
-**Not reproduced.** No simulated seed was cleared. The runs stop early, so a pair that was still open may have been cleared later; an uncoupled pair takes about 4 rounds.
+1,225 simulated sweeps with the threshold at 0.3 to 0.7 had shown nothing. With 0.75, which few trials reach, 2 of 150 were cleared, and 2 of 150 with voided experiments.
+With no trial and no push before the washout, it was 13 of 30. The real run left no readings, so it is not proven to be this case.
 
-| Two loops | rounds | cleared | cleared at 338d499 |
-| --- | --- | --- | --- |
-| Default settings | 5 or 8 | 0 of 301 | 0 of 310 |
-| A rest of 5 trials, as in that test | 5 | 0 of 500 | not run |
-| The same, where all but one pair ended as coupled | 25 | 0 of 165 | 0 of 110 |
-| A threshold of 0.55 or 0.7 | 5 | 0 of 259 | not run |
-| Real processes, 3 runs of 50 s, after which all pairs were open | | 0 of 18 | not run |
+**Fix.** A steady washout covers a probe's looks only if each of them was within 4 times `min_effect` of such a washout's level. Otherwise the probe is pushed after a washout. None of those 330 is cleared.
 
-These runs show no regression, and cannot exclude one that needs real timing.
+**Cost.** Drift also moves the level between holds. Two fleets of `generate_scenario.py --loops 60` held for 621 and 680 loop-hours, against 510 and 646 without this check, and 518 and 565 before all three changes to washouts (one run each).
 
-**Cause.** Unknown. One guess was that no trial of a short rest renews the response, so that a steady washout covers earlier, masked looks. The runs with short rests do not support it.
-The simulated sweep has no late pushes or voided experiments, which the real runs had.
-
-**Tried.** No fix, for lack of a cause.
-
-**Test.** None, because no seed shows the bug.
+**Test.** `test_washout_that_no_trial_preceded_covers_no_look_at_another_level` in `tests/detection/test_masked_releases.py`.

@@ -15,12 +15,19 @@ def test_release_that_outlasts_a_washout_is_not_cleared():
         assert not verdict or verdict.coupled
 
 
-@pytest.mark.xfail(strict=True, reason="confirmed_probe_hides_late_release")
-def test_late_release_is_listed_beside_an_immediate_effect_of_the_other_probe():
-    responses = [Response("ab", 50, release=30, **WITHIN_TRIALS), Response("ab", -8, side=-1)]
-    for seed in range(3):
-        verdict = ResponseSweep("ab", responses, seed).run_to_deadline()["ab"]
-        assert verdict.is_provisional or find_effect(verdict, 0), (seed, verdict)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="small_late_release_cleared")
+def test_late_release_just_above_min_effect_is_rarely_cleared():
+    response = Response("ab", 2.2, release=30, **WITHIN_TRIALS)
+    verdicts = [ResponseSweep("ab", [response], seed).run_rounds(5).get(("a", "b")) for seed in range(20)]
+    assert sum(not x.coupled for x in verdicts if x) <= 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two_part_release_missized")
+def test_immediate_part_and_late_release_of_one_probe_are_sized_together():
+    responses = [Response("ab", 50, release=30, **WITHIN_TRIALS), Response("ab", -8)]
+    for seed in range(10):
+        effect = find_effect(ResponseSweep("ab", responses, seed).run_to_deadline()["ab"], 0)
+        assert effect.effect == pytest.approx(42, abs=3 * effect.effect_error), seed
 
 
 @pytest.mark.xfail(strict=True, reason="delayed_first_timeouts_cleared")

@@ -56,7 +56,7 @@ async def test_all_effects_and_the_possible_relay_appear_on_every_page(empty_ser
 
 async def test_pair_opened_from_a_matrix_gives_the_bounds_of_that_resource(empty_server, page):
     await apply_loops(empty_server, LOOPS)
-    bounds = (ChannelBound("temp", 0.25, 60.0), ChannelBound("power", 4.0, 0.0, 915.0))
+    bounds = (ChannelBound("temp", 0.25, 60.0), ChannelBound("power", 4.0, 0.0, 915.0, 6.0))
     verdicts = [
         build_verdict("a", "b", 0, bounds=bounds, probe_count=2, unheld_loops=("c",)),
         build_verdict("c", "b", 0),
@@ -70,7 +70,7 @@ async def test_pair_opened_from_a_matrix_gives_the_bounds_of_that_resource(empty
         page.get_by_role("region", name="verdict covers"),
     )
     await expect(result).to_contain_text("4 kW or more on power is ruled out. Lags tested: within one trial.")
-    await expect(result).to_contain_text("Releases tested: up to 915 s.")
+    await expect(result).to_contain_text("Releases tested: up to 915 s, from 6 kW.")
     await expect(result).not_to_contain_text("temp")
     for text in ("from 18 to 22", "from 18 to 16", "could not be heldc", "0.25 °C or moreup to 60 s"):
         await expect(scope).to_contain_text(text)

@@ -349,7 +349,10 @@ def _format_releases(bound: Document) -> str:
     seconds = bound.get("release_seconds")  # A node of release 0.3.0 omits it.
     if seconds is None:
         return "not recorded"
-    return f"up to {seconds:.0f} s" if seconds else "none"
+    if not seconds:
+        return "none"
+    size = bound.get("release_effect")
+    return f"up to {seconds:.0f} s" + ("" if size is None else f", from {size:.3g} {bound['unit']}".rstrip())
 
 
 def _format_lags(bound: Document) -> str:

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from vantra.detection.channel import REFUTING_FAILURE_COUNT, ChannelState
 from vantra.detection.decisions import MAX_EMPTY_COUNT, Decisions, merge_spans
 from vantra.detection.evidence import LOOK_DTYPE, MIN_READING_COUNT, Neighbor, Segment
+from vantra.detection.former_responses import list_former_times
 from vantra.detection.inference import budget, phases
 from vantra.detection.inference.confirmation import confirm_suspect
 from vantra.detection.inference.estimation import PairContext, update_tests
@@ -16,7 +17,13 @@ from vantra.detection.inference.exact_values import restore_caused_values
 from vantra.detection.inference.phases import CompletedPush, HoldContext, Push
 from vantra.detection.inference.raw_scale import has_gain_changed
 from vantra.detection.inference.segments import SegmentBuilder, ValidatedSegment
-from vantra.detection.inference.washout import count_missed_washout, record_washouts
+from vantra.detection.inference.washout import (
+    compute_train_washout,
+    count_missed_washout,
+    is_release_too_late,
+    list_released_tests,
+    record_washouts,
+)
 from vantra.detection.kernels import compile_detector
 from vantra.detection.ledger import Ledger, Suspect
 from vantra.detection.push_amplitudes import record_amplitudes
@@ -218,9 +225,13 @@ class _HoldAnalyzer:
         )
         fit = None
         if model.segments and (is_stored or is_outdated):
-            fit = update_tests(channel, None if is_outdated else senders | shown, self.pair_context)
+            context = self.pair_context._replace(
+                released_tests=list_released_tests(ledger, index),
+                former_times=list_former_times(ledger, model.id),
+            )
+            fit = update_tests(channel, None if is_outdated else senders | shown, context)
             if is_stored and fit and record_washouts(ledger, index, fit, self._list_sender_holds()):
-                update_tests(channel, None, self.pair_context)
+                update_tests(channel, None, context)
         may_restart = is_stored and model.sensor.gain_change_count < MAX_GAIN_CHANGE_COUNT
         if may_restart and has_gain_changed(channel, fit):
             channel.restart_measurement()
@@ -331,6 +342,8 @@ class _HoldAnalyzer:
             channel.discard_exposed_looks(sender)
         if pair.observed_responses or failure_count % REFUTING_FAILURE_COUNT:
             return
+        if compute_train_washout(self.ledger, suspect) and is_release_too_late(self.ledger, suspect):
+            return  # The trains had no room to show the response.
         is_selected = (channel.tests["sender"] == sender) & channel.mark_uncleared(channel.planned_ranges)
         spent = channel.tests[["failure_count", "first_deflection"]][is_selected]
         channel.reset_tests(is_selected)

@@ -141,7 +141,11 @@ def _reindex_segment(segment: Segment, new_indexes: NDArray[np.int_], joined: ND
 def _restart_pair(pair: PairEvidence, false_alarm_budget: float, amplitude: float = 1.0) -> PairEvidence:
     """Return `pair` without evidence, apart from the times of its responses, which outlast a sweep."""
     return PairEvidence(
-        pair.sender, false_alarm_budget, amplitude, observed_responses=pair.observed_responses
+        pair.sender,
+        false_alarm_budget,
+        amplitude,
+        observed_responses=pair.observed_responses,
+        former_responses=pair.former_responses,
     )
 
 

@@ -62,6 +62,8 @@ class BoundRow(msgspec.Struct, frozen=True, gc=False):
     # A response that the sender's own trials keep on is excluded only if it ends within this time after its
     # cause. None if not recorded.
     release_seconds: float | None
+    # The smallest such response that is excluded. None if not recorded, or if no release is excluded.
+    release_effect: float | None
 
 
 class VerdictFields(msgspec.Struct, frozen=True, gc=False):

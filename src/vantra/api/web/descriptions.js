@@ -83,9 +83,10 @@ export function describeLagRange({ lag_seconds: seconds }) {
 }
 
 /** The time that a response which the sender's own trials keep on may take to end. */
-export function describeReleaseRange({ release_seconds: seconds }) {
+export function describeReleaseRange({ release_seconds: seconds, release_effect: size, unit }) {
   if (seconds === null || seconds === undefined) return "not recorded";
-  return seconds > 0 ? `up to ${Math.round(seconds)} s` : "none";
+  const minimum = size ? `, from ${formatQuantity(size, unit)}` : "";
+  return seconds > 0 ? `up to ${Math.round(seconds)} s${minimum}` : "none";
 }
 
 /** With `resource`, describe only the channels that it reaches. */

@@ -113,6 +113,7 @@ def describe_bound(sender: Loop, receiver: Loop, bound: ChannelBound | BoundRow)
         bound.ruled_out_effect,
         bound.lag_seconds,
         bound.release_seconds,
+        bound.release_effect,
         list_shared_resources(sender, receiver, bound.channel),
         find_channel(receiver, bound.channel).unit,
     )

@@ -10,7 +10,7 @@ import numpy as np
 
 from vantra.detection.channel import VISIBLE_SCORE, ChannelState
 from vantra.detection.evidence import Neighbor
-from vantra.detection.inference.washout import mark_masked_tests
+from vantra.detection.inference.washout import count_masked_rises, mark_masked_tests
 from vantra.detection.ledger import Ledger, Suspect
 from vantra.protocol.verdicts import Verdict
 
@@ -24,14 +24,17 @@ def list_doubtful_tests(ledger: Ledger, sender: int, verdict: Verdict) -> list[S
     """Return the sender's tests that may only show another one's late release, or that their own may mask."""
     doubtful, remeasured = [], ledger.pairs[sender].remeasured_tests
     for index, channel in enumerate(ledger.channels):
-        if not _has_late_release(channel, sender):
-            continue
         tests = channel.tests
         is_confirmed = (tests["probe"] == verdict.probe_index) & (channel.model.id == verdict.channel)
         is_visible = (tests["sender"] == sender) & (is_confirmed | (tests["score"] > VISIBLE_SCORE))
-        rows = np.flatnonzero(is_visible | mark_masked_tests(ledger, index, sender))
-        # The confirmed response, or else the clearest one, is the cause of any that the others imitate.
-        for row in sorted(rows.tolist(), key=lambda x: (not is_confirmed[x], -tests["score"][x]))[1:]:
+        if _has_late_release(channel, sender):
+            rows = np.flatnonzero(is_visible | mark_masked_tests(ledger, index, sender)).tolist()
+            # The confirmed response, or else the clearest one, is the cause of any that the others imitate.
+            rows = sorted(rows, key=lambda x: (not is_confirmed[x], -tests["score"][x]))[1:]
+        else:  # The looks without a washout may have shown only the immediate part of a response.
+            rows = np.flatnonzero(is_visible).tolist()
+            rows = [x for x in rows if count_masked_rises(ledger, index, sender, int(tests["probe"][x])) > 1]
+        for row in rows:
             if (channel.model.id, tests["probe"][row]) not in remeasured:
                 doubtful.append(Suspect(index, row))
     return doubtful

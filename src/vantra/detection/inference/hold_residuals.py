@@ -13,6 +13,7 @@ from vantra.detection.inference.exact_values import mark_isolated_readings
 from vantra.detection.inference.raw_scale import (
     compute_min_scale,
 )
+from vantra.detection.inference.release_steps import ReleaseSteps
 from vantra.detection.signal import kalman
 from vantra.detection.signal.events import mark_pulses
 from vantra.detection.signal.regression import SegmentFit
@@ -44,6 +45,8 @@ class HoldResiduals:
         self._channel, self.fit = channel, fit
         self.shift_times = design.times[fit.extras[kalman.SHIFTS] * design.scale**2 > min_event**2]
         ramp = design.columns[:, design.ramp_index] * fit.coefficients[design.ramp_index]
+        self._levels = segment.baseline + design.scale * (design.level + fit.residuals + ramp)
+        self.steps = ReleaseSteps(channel, fit)
         level_range = np.ptp(_compute_medians(fit.residuals + ramp)) * design.scale
         self._has_level_changed = bool(len(self.shift_times) or level_range > MAX_LEVEL_RANGE * min_event)
         times = np.append(design.times, np.frombuffer(segment.code_times, "<f4"))
@@ -74,6 +77,10 @@ class HoldResiduals:
         """Return the noise of the last readings before `end`; infinite if they are too few."""
         return float(self._scales[self._times.searchsorted(end)])
 
+    def compute_level(self, time: float) -> float:
+        """Return the level of the readings nearest to `time`, without the fitted responses."""
+        return float(np.median(self._levels[np.abs(self.fit.design.times - time).argsort()[:MEDIAN_LENGTH]]))
+
     def is_steady(self, scale: float) -> bool:
         """Return whether the level is constant, and no noise of this or another hold far exceeds `scale`."""
         is_calm = scale < MIN_CALM_FRACTION * self._channel.model.noise.unit
@@ -85,8 +92,9 @@ class HoldResiduals:
         return mark_pulses(times, np.column_stack([starts, starts + seconds]))
 
     def has_shift(self, start: float) -> bool:
-        """Return whether the level shifts with the pulse at `start`."""
-        return bool(self.mark_rises(self.shift_times, np.array([start])).any())
+        """Return whether the level shifts with the pulse at `start`. Noise can misplace a small shift."""
+        starts = np.array([start - STEP_SIDE_COUNT * self._channel.period_seconds, start])
+        return bool(self.mark_rises(self.shift_times, starts).any())
 
     def has_more_values(self, washout: tuple[float, float], is_at_pulse: bool) -> bool:
         """Return whether isolated values, such as timeouts, are rarer in the second half of `washout`.

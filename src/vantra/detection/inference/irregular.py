@@ -109,6 +109,13 @@ class ProbeAnalysis:
         rate = (counts[0, 0] + 2) / (counts[0, 1] + 4)  # Agresti and Coull's estimate, which errs upward.
         return -math.log(bdtrc(counts[1, 0] - 1, counts[1, 1], rate) + 1e-300) if return_count > 1 else 0.0
 
+    def _compute_spread_release(self, fit: SegmentFit) -> float:
+        """Return until when the sender's trials may keep the late spread of another of its probes on."""
+        shapes, explorers = self.neighbor.shapes, fit.design.explorers
+        probes = (self.neighbor.spreads.keys() & shapes.keys()) - {self.key[1]}
+        seconds = max((shapes[x].fall.total_seconds for x in probes), default=-math.inf)
+        return float(explorers["start"][explorers["sender"] == self.key[0]].max(initial=0.0)) + seconds
+
     @functools.cached_property
     def spread(self) -> tuple[float, Estimate | None]:
         """The score of the abrupt changes between pushed readings, and the spread that they show."""
@@ -119,6 +126,7 @@ class ProbeAnalysis:
             design, changes = fit.design, np.diff(fit.residuals) * fit.design.scale
             response = self.compute_response(fit, self.start)
             is_inside = (response > response.max() / 2) & ~design.mark_other_spreads(response)
+            is_inside &= design.times > self._compute_spread_release(fit)
             is_inside = is_inside[1:] & is_inside[:-1]
             steps = np.abs(np.diff(design.values - fit.residuals)) * design.scale
             is_event = mark_abrupt_changes(channel, fit, allows_spreads=False)[1:]
@@ -287,7 +295,9 @@ class ProbeAnalysis:
             shape, cost = symmetric
         asymmetric = search.search_asymmetric(shape, symmetric[0], channel.max_hold_seconds)
         shape = asymmetric[0] if asymmetric[1] + 2 * MIN_SHAPE_GAIN < cost else shape
-        if not (moments := model.measure_moments(shape, change.score)):
+        moments = model.measure_moments(shape, change.score)
+        # Pulses without the value also score as a fall of its rate if it is frequent only early in each hold.
+        if not moments or abs(moments[0].effect) < moments[0].error:
             return None
         return Irregularity(ProbeShape.from_row(shape), *moments, False, self.look_count, self.pushed_count)
 

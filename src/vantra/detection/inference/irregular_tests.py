@@ -150,6 +150,7 @@ def write_irregularities(
     is_unexplained = (
         is_open & (coincidences.residual_scores > SIGNIFICANT_SCORE) | is_other_probe & has_other_lag
     )
+    is_unexplained[list(history.released_tests)] = True
     is_selected = is_known | is_unexplained | (tests["score"] > SUSPECT_SCORE)
     if channel.model.sensor.isolated_values:
         is_selected |= coincidences.scores > SIGNIFICANT_SCORE

@@ -45,6 +45,7 @@ class History(NamedTuple):
     is_confirmed: BoolArray  # A train of this sweep has confirmed the pair through this channel.
     is_measured: BoolArray  # The pair has an experiment of this sweep.
     former_tests: Collection[int] = ()  # An earlier verdict has their response, possibly in an old unit.
+    released_tests: Sequence[int] = ()  # Their pulses show a response after washouts.
 
 
 class LookTable(NamedTuple):

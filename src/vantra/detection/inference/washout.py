@@ -11,11 +11,13 @@ from collections.abc import Iterable, Mapping
 import numpy as np
 from numpy.typing import NDArray
 
-from vantra.detection.channel import CERTAIN_SCORE, ChannelState
-from vantra.detection.evidence import PairEvidence, Washout, WashoutLooks
+from vantra.detection.channel import CERTAIN_SCORE, VISIBLE_SCORE, ChannelState
+from vantra.detection.evidence import Neighbor, PairEvidence, Washout, WashoutLooks
 from vantra.detection.inference.clearing import MIN_DEFICIT_FRACTION
+from vantra.detection.inference.coincidence import compute_min_event
 from vantra.detection.inference.exact_values import is_rate_release_possible
 from vantra.detection.inference.hold_residuals import (
+    MAX_LEVEL_RANGE,
     MIN_CALM_FRACTION,
     RISE_COUNT,
     SETTLED_COUNT,
@@ -26,6 +28,7 @@ from vantra.detection.inference.raw_scale import (
     SETTLING_TRIALS,
     measure_settled_scale,
 )
+from vantra.detection.inference.release_steps import compute_rise_bound, has_rise
 from vantra.detection.inference.screening import compute_first_deficit
 from vantra.detection.inference.shape_search import MAX_RELEASE_TRIALS, compute_longest_release
 from vantra.detection.ledger import Ledger, Suspect
@@ -33,6 +36,7 @@ from vantra.detection.signal.events import SIGNIFICANT_SCORE, list_edges
 from vantra.detection.signal.regression import SegmentFit
 from vantra.detection.signal.responses import MAX_EXCESS_DELAY_TRIALS
 from vantra.experiment.demand import MIN_PHASE_COUNT, SPARE_TRIAL_COUNT
+from vantra.experiment.trains import MIN_CELL_COUNT
 
 MAX_CAP_FRACTION = 0.6  # Of a repeated washout. The rest of a hold is needed to measure a response.
 PLANNED_CAP_FRACTION = 0.96  # The planner keeps slack below a cap, and rounds to cells.
@@ -49,6 +53,8 @@ START_TOLERANCE_TRIALS = 2  # A hold begins at a trial boundary, and its first r
 UNREPORTED_WEIGHT = 0.5  # A hold that was only planned may have failed, so it takes two.
 RETURN_PROBABILITY = 0.8  # That a spread of `VARIANCE_FACTOR` times `min_effect` causes them, at least.
 MAX_CHANCE = 0.25  # Of a disturbance at a pulse. Above it, chance can keep a majority for many holds.
+MAX_COUPLED_REQUEST_COUNT = 12  # A confirmed pair is final after these, even if its level keeps shifting.
+MAX_RISE_LOOK_COUNT = 12  # After washouts. A rise that has no shape by then only raises the stated bound.
 MIN_CALM_COUNT = 2  # Washouts whose calm a pulse has ended. A single one may be an idle interval.
 
 
@@ -153,8 +159,10 @@ def _record_looks(
         if channel.get_probe_factor(sender, probe) > 1:
             continue
         looks = washout.looks.setdefault(probe, WashoutLooks())
-        rise = float(list_edges(fit.segment, sender, probe)[0, 0])
-        looks.lead_seconds = max(looks.lead_seconds, rise - start)
+        edges = list_edges(fit.segment, sender, probe)
+        rise = float(edges[0, 0])
+        levels = [*looks.levels, residuals.compute_level(rise)]
+        looks.lead_seconds, looks.levels = max(looks.lead_seconds, rise - start), [min(levels), max(levels)]
         scale, has_returned = residuals.get_scale(rise), residuals.has_noise_returned(rise)
         washout.is_requested |= has_returned and scale < MIN_CALM_FRACTION * channel.model.noise.unit
         # Under a short cap, a whole washout has too few readings for `scale`.
@@ -166,6 +174,8 @@ def _record_looks(
             has_response |= residuals.has_more_values((start, rise), is_at_pulse=True)
             looks.count, looks.response_count = looks.count + 1, looks.response_count + has_response
             looks.washout_seconds = min(looks.washout_seconds, rise - start)
+            residuals.steps.add_rise(looks, edges)
+            looks.has_rise = looks.count < MAX_RISE_LOOK_COUNT and has_rise(channel, looks)
             if has_response:
                 release_seconds = residuals.find_last_change(float(starts[0])) - start
                 washout.release_seconds = max(washout.release_seconds, release_seconds)
@@ -207,11 +217,16 @@ def record_washouts(
         if spans and (scale := residuals.get_scale(spans[0][1])) < math.inf:
             weight = 1.0 if sender in measured else UNREPORTED_WEIGHT
             probes = channel.tests["probe"][channel.tests["sender"] == sender].tolist()
+            settled_at = spans[0][1] - SETTLED_COUNT * channel.period_seconds
+            has_fall, bound = residuals.steps.measure_fall(spans[0][0], settled_at)
             if (
                 residuals.is_steady(scale)
+                and not has_fall
                 and not residuals.has_more_values(spans[0], is_at_pulse=False)
                 and not _may_keep_values(channel, sender, probes, spans[0][1] - spans[0][0])
             ):
+                washout.steady_bound = min(washout.steady_bound, bound)
+                washout.steady_levels.append(residuals.compute_level((settled_at + spans[0][1]) / 2))
                 washout.steady_count += weight
                 washout.steady_seconds = min(washout.steady_seconds, spans[0][1] - spans[0][0])
                 washout.unseen_seconds = min(washout.unseen_seconds, float(times[0] - start))
@@ -220,12 +235,14 @@ def record_washouts(
     return _update_calm_scale(ledger, index)
 
 
-def _has_response(washout: Washout, looks: WashoutLooks) -> bool:
+def _has_shown_response(washout: Washout, looks: WashoutLooks) -> bool:
     """Return whether half of the pulses after a washout show a response; all, if chance often does."""
     is_common = RISE_COUNT * (washout.onset_count + washout.shift_count) > MAX_CHANCE * washout.reading_count
-    return looks.is_rate_release_possible or (1 if is_common else 2) * looks.response_count >= max(
-        looks.count, 1
-    )
+    return looks.has_rise or (1 if is_common else 2) * looks.response_count >= max(looks.count, 1)
+
+
+def _has_response(washout: Washout, looks: WashoutLooks) -> bool:
+    return looks.is_rate_release_possible or _has_shown_response(washout, looks)
 
 
 def _has_any_response(washout: Washout) -> bool:
@@ -240,7 +257,10 @@ def _is_covered(channel: ChannelState, washout: Washout, looks: WashoutLooks) ->
     """Return whether steady washouts show that no release has masked the `looks`."""
     # A release that ended before the first reading has masked only the looks with a shorter lead.
     min_lead = washout.unseen_seconds - START_TOLERANCE_TRIALS * channel.trial_seconds
-    return _is_steady(washout) and looks.lead_seconds >= min_lead
+    # A washout is also steady if no trial has started the response. Masked looks then have another level.
+    distances = [min((abs(x - y) for y in washout.steady_levels), default=0.0) for x in looks.levels]
+    is_level_equal = max(distances, default=0.0) < MAX_LEVEL_RANGE * compute_min_event(channel)
+    return _is_steady(washout) and looks.lead_seconds >= min_lead and is_level_equal
 
 
 def compute_ruled_out_release(ledger: Ledger, index: int, sender: int) -> float:
@@ -257,6 +277,50 @@ def compute_ruled_out_release(ledger: Ledger, index: int, sender: int) -> float:
             lengths.append(0.0 if _has_response(washout, looks) else seconds)
     # The last readings of a washout are the reference, so a release must have ended before them.
     return max(float(np.floor(min(lengths, default=0.0) - SETTLED_COUNT * channel.period_seconds)), 0.0)
+
+
+def compute_release_effect(ledger: Ledger, index: int, sender: int) -> float:
+    """Return `ChannelBound.release_effect` for the channel at `index`; infinite if nothing bounds it."""
+    channel, pair = ledger.channels[index], ledger.pairs[sender]
+    if pair.is_washed_out:
+        return pair.ruled_out_release_effects.get(channel.model.id, math.inf)
+    washout, bounds = pair.washouts.get(index, Washout()), []
+    for probe in channel.tests["probe"][channel.tests["sender"] == sender].tolist():
+        if channel.get_probe_factor(sender, probe) == 1:
+            looks = washout.looks.get(probe, WashoutLooks())
+            bound = washout.steady_bound if _is_covered(channel, washout, looks) else math.inf
+            bounds.append(min(bound, compute_rise_bound(channel, looks)))
+    return max(bounds, default=math.inf)
+
+
+def list_released_tests(ledger: Ledger, index: int) -> set[tuple[int, int]]:
+    """Return each sender and probe whose pulses show a response after washouts on the channel at `index`.
+
+    One shift may belong to an adjacent pulse. And beside another probe's shape, a second one would fit the
+    release at the start of each hold. A shape would also fit a run of isolated values, whose rate has its
+    own test.
+    """
+    if ledger.channels[index].model.sensor.isolated_values:
+        return set()
+    neighbors = ledger.channels[index].model.neighbors
+    return {
+        (sender, probe)
+        for sender, pair in enumerate(ledger.pairs)
+        if (washout := pair.washouts.get(index)) and washout.is_requested
+        for probe, looks in washout.looks.items()
+        if (looks.has_rise or looks.response_count > 1) and _has_shown_response(washout, looks)
+        if not neighbors.get(sender, Neighbor()).shapes
+    }
+
+
+def count_masked_rises(ledger: Ledger, index: int, sender: int, probe: int) -> int:
+    """Return how many pulses have undone a fall during their washouts, beyond the probe's fitted response."""
+    neighbor = ledger.channels[index].model.neighbors.get(sender, Neighbor())
+    washout = ledger.pairs[sender].washouts.get(index, Washout())
+    looks = washout.looks.get(probe, WashoutLooks())
+    is_explained = probe in neighbor.shapes or probe in neighbor.spreads or looks.calm_scales
+    has_release = (washout.release_seconds or washout.changed_count) and _has_shown_response(washout, looks)
+    return looks.response_count if has_release and not is_explained else 0
 
 
 def mark_masked_tests(ledger: Ledger, index: int, sender: int) -> NDArray[np.bool_]:
@@ -283,31 +347,65 @@ def _is_unit_in_doubt(ledger: Ledger, index: int) -> bool:
     )
 
 
+def _withdraw_tests(ledger: Ledger, index: int, sender: int, is_masked: NDArray[np.bool_]) -> None:
+    """Request a look after a washout at each of the sender's tests that `is_masked` marks."""
+    channel = ledger.channels[index]
+    channel.tests["cleared"][is_masked] = 0
+    channel.tests["deficit"][is_masked] = _compute_min_deficit(ledger)
+    channel.tests["delay"][is_masked] = MAX_EXCESS_DELAY_TRIALS * channel.trial_seconds
+    ledger.pairs[sender].washouts.setdefault(index, Washout()).is_requested = True
+
+
+def _compute_min_deficit(ledger: Ledger) -> float:
+    return MIN_DEFICIT_FRACTION * compute_first_deficit(1 - ledger.settings.detection_probability)
+
+
+def request_coupled_washouts(ledger: Ledger, is_complete: NDArray[np.bool_]) -> NDArray[np.bool_]:
+    """Like `request_washouts`, for confirmed senders, whose verdicts must list the masked effects too."""
+    is_waiting = np.zeros(len(ledger.pairs), bool)
+    for sender in is_complete.nonzero()[0].tolist():
+        pair = ledger.pairs[sender]
+        if pair.is_washed_out or pair.coupled_washout_count >= MAX_COUPLED_REQUEST_COUNT:
+            continue
+        for index, channel in enumerate(ledger.channels):
+            tests, looks = channel.tests, pair.washouts.get(index, Washout()).looks
+            is_masked, is_visible = mark_masked_tests(ledger, index, sender), tests["score"] > VISIBLE_SCORE
+            neighbor = channel.model.neighbors.get(sender, Neighbor())
+            # A visible response needs one look after a washout, unless its own release is known to be late.
+            measured = [x for x, y in looks.items() if y.count]
+            measured = [x for x in measured if count_masked_rises(ledger, index, sender, x) != 1]
+            measured += [x for x, y in neighbor.shapes.items() if y.is_released_late(channel.trial_seconds)]
+            is_masked &= ~(is_visible & np.isin(tests["probe"], measured))
+            if is_masked.any():
+                _withdraw_tests(ledger, index, sender, is_masked)
+                is_waiting[sender] = True
+            if probes := tests["probe"][is_masked & is_visible].tolist():
+                neighbor.unfinished_probes = [*neighbor.unfinished_probes, *probes]
+                channel.model.neighbors[sender] = neighbor
+        pair.coupled_washout_count += bool(is_waiting[sender])
+    return is_waiting
+
+
 def request_washouts(ledger: Ledger, is_cleared: NDArray[np.bool_]) -> NDArray[np.bool_]:
     """Withdraw the masked tests of the senders that `is_cleared` marks. Mark those that must stay open."""
     is_waiting = np.zeros(len(ledger.pairs), bool)
     senders = [x for x in is_cleared.nonzero()[0].tolist() if not ledger.pairs[x].is_washed_out]
-    deficit = MIN_DEFICIT_FRACTION * compute_first_deficit(1 - ledger.settings.detection_probability)
     for index, channel in enumerate(ledger.channels if senders else ()):
         tests = channel.tests
         rows = np.isin(tests["sender"], senders if _is_unit_in_doubt(ledger, index) else []).nonzero()[0]
         is_waiting[tests["sender"][rows]] = True
         # One of them keeps a request, so that they are decided even if the other pair is abandoned.
-        tests["cleared"][rows[:1]], tests["deficit"][rows[:1]] = 0, deficit
+        tests["cleared"][rows[:1]], tests["deficit"][rows[:1]] = 0, _compute_min_deficit(ledger)
         for sender in senders:
             if (is_masked := mark_masked_tests(ledger, index, sender)).any():
-                tests["cleared"][is_masked], tests["deficit"][is_masked] = 0, deficit
-                tests["delay"][is_masked] = MAX_EXCESS_DELAY_TRIALS * channel.trial_seconds
-                ledger.pairs[sender].washouts.setdefault(index, Washout()).is_requested = True
+                _withdraw_tests(ledger, index, sender, is_masked)
                 is_waiting[sender] = True
     for sender in senders:
         if not is_waiting[sender]:
             pair = ledger.pairs[sender]
-            pair.ruled_out_releases = {
-                ledger.channels[x].model.id: compute_ruled_out_release(ledger, x, sender)
-                for x in pair.washouts
-                if x < len(ledger.channels)
-            }
+            ids = {x: ledger.channels[x].model.id for x in pair.washouts if x < len(ledger.channels)}
+            pair.ruled_out_releases = {ids[x]: compute_ruled_out_release(ledger, x, sender) for x in ids}
+            pair.ruled_out_release_effects = {ids[x]: compute_release_effect(ledger, x, sender) for x in ids}
             pair.is_washed_out, pair.washouts = True, {}
     return is_waiting
 
@@ -361,3 +459,10 @@ def compute_train_washout(ledger: Ledger, suspect: Suspect) -> float:
     if 2 * seconds > channel.max_hold_seconds and not is_repeated:
         return 0.0
     return min(seconds, compute_washout_seconds(ledger, suspect.channel, sender))
+
+
+def is_release_too_late(ledger: Ledger, suspect: Suspect) -> bool:
+    """Return whether no hold has room for the suspect's washout, and for a train's rise and its fall."""
+    channel = ledger.channels[suspect.channel]
+    seconds = 2 * compute_train_washout(ledger, suspect) + MIN_CELL_COUNT * channel.period_seconds
+    return seconds > estimate_hold_limit(ledger, suspect.channel, int(channel.tests["sender"][suspect.test]))
