@@ -9,7 +9,7 @@ from vantra.planning.rounds.futility import FutilityTracker
 from vantra.protocol.rounds import Experiment, Hold, Pulse, RoundPlan, TrainDesign
 
 
-def build_index(experiments=None):
+def build_index(experiments=None, required_hold=(0, 900)):
     """Loop a screens from 100 to 160. Then b confirms a train of c, for which d must hold."""
     parameters = {"setpoint": Parameter(-1.0, 0.0, 1.0)}
     loops = tuple(Loop(name, ("water",), (Channel("load"),), parameters) for name in "abcd")
@@ -17,7 +17,11 @@ def build_index(experiments=None):
         Experiment("1-0", "a", (Pulse(100, 160, 0),)),
         Experiment("1-1", "c", (Pulse(600, 660, 0),), train=TrainDesign(600, 30, 4, 0)),
     )
-    holds = (*(Hold(name, 0, 900) for name in "acd"), Hold("b", 0, 900, ("1-1",), ("c", "d")))
+    holds = (
+        *(Hold(name, 0, 900) for name in "ac"),
+        Hold("d", *required_hold),
+        Hold("b", 0, 900, ("1-1",), ("c", "d")),
+    )
     return RoundIndex(
         Topology(Fleet((Resource("water"),), loops)), RoundPlan(1, 1, 0, 900, holds, experiments)
     )
@@ -39,6 +43,18 @@ def build_index(experiments=None):
 )
 def test_futility(remaining_loops, now, expected):
     assert (FutilityTracker(build_index()).find_check_time(set(remaining_loops), now) == now) is expected
+
+
+@pytest.mark.xfail(strict=True, reason="planned_hold_end_cancels_round")
+@pytest.mark.parametrize("end", [300, 660])
+def test_train_is_not_lost_with_a_loop_whose_hold_was_planned_to_end_earlier(end):
+    tracker = FutilityTracker(build_index(required_hold=(0, end)))
+    assert tracker.find_check_time(set("abc"), end) > end
+
+
+def test_train_is_lost_with_a_loop_whose_hold_was_planned_to_end_with_it():
+    tracker = FutilityTracker(build_index(required_hold=(0, 720)))
+    assert tracker.find_check_time(set("abc"), 400) == 400
 
 
 def build_screening(*starts_by_sender):
