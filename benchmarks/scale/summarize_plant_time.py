@@ -18,6 +18,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from benchmarks.fair_bound import compute_loop_costs
+from vantra.experiment.demand import compute_held_limit
 from vantra.fleet.topology import Topology
 from vantra.protocol.rounds import RoundPlan
 from vantra.simulation.run_record import ACTUATIONS_FILE, VERDICTS_FILE, ActuationRow, read_rows
@@ -116,7 +117,7 @@ class SweepRun:
 
 
 def summarize_limits(run: SweepRun) -> dict[str, Any]:
-    """The limit is the larger of the fair bound's two hours. `measured` counts the same for this run."""
+    """The limit is the largest of the fair bound's three durations. `measured` counts the same for this run."""
     settings = run.topology.settings
     costs, lease_seconds = compute_loop_costs(run.scenario), Counter[str]()
     resource = max(run.members, key=lambda x: sum(costs[y].lock_seconds for y in run.members[x]))
@@ -128,6 +129,7 @@ def summarize_limits(run: SweepRun) -> dict[str, Any]:
         kind = "trains" if experiment.train else "retests" if probes <= pushed_probes else "first_looks"
         seconds_by_kind[kind] += seconds * (experiment.sender in member_ids)
         pushed_probes |= probes
+    held_limit = compute_held_limit(run.topology)
     probe_count = sum(run.topology.loops[x].probe_count for x in member_ids)
 
     def summarize_costs(lock_seconds: dict[str, float], held_seconds: dict[str, float]) -> dict[str, Any]:
@@ -136,6 +138,7 @@ def summarize_limits(run: SweepRun) -> dict[str, Any]:
         return {
             "lock_hours": round(sum(lock_seconds[x] for x in member_ids) / 3600, 1),
             "most_held_loop_hours_with_rests": round((longest + rest_seconds) / 3600, 1),
+            "hours_at_held_limit": round(sum(held_seconds.values()) / held_limit / 3600, 1),
             "held_loop_hours": round(sum(held_seconds.values()) / 3600),
         }
 
