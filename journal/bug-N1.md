@@ -26,10 +26,10 @@ hours a day ([W14](bug-W14.md), 20 seeds), wrong clearances went from 5 to 3, an
 
 **Later.** With washouts, seed 9236 of this scenario (`simulate --seed 5`, then `mutate` and a second sweep) leaves one removed coupling as `deadline`. That is [N3](bug-N3.md), made likelier by a washout:
 
-1. At hour 2, the first pulse after a washout seemed to shift the level, although the pair is uncoupled. One of one is a majority, so every later look at that sender, for all four probes, followed a washout of 1,050 s.
+1. At hour 2, the first pulse after a washout seemed to show a response, although the pair is uncoupled. One of one is a majority, so every later look at that sender, for all four probes, followed a washout of 1,050 s.
    Faults do not shorten such a washout, and only two more looks at that one probe refute it.
 2. The former coupling's looks count only at certain times of day, so those two looks waited for the windows too.
 3. From hour 33 on, the two loops got all faults. 13 of 133 rounds completed any experiment, and 57 of 789 experiments completed.
 
 The pair is decided at hour 67 if the faults stop at hour 33, and at hour 91 with all faults if no washout can show a response.
-Refuting the shift at any time of day would use the 14 idle hours of each day. It was not built: a late release that is active only at certain hours would then lose its washouts, and could be cleared.
+Refuting that response at any time of day would use the 14 idle hours of each day. It was not built: a late release that is active only at certain hours would then lose its washouts, and could be cleared.

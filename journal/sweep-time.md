@@ -71,16 +71,36 @@ A node's states are sampled ten times a second. Sending is not separated from th
 ## How the limit is counted
 
 One sender pushes on a resource at a time, and a push locks all of its sender's resources. So a sweep lasts at least as long as the busiest lock, and as the most-held loop with its rests.
-The held fraction is 1 here, so it adds nothing.
+All held hours must also fit under the held fraction, which is 1 here.
 
 | floor | count | hours |
 | --- | --- | --- |
 | The protocol alone | `spine-4` has 148 probes. Each needs a trial of 15 s pushed and one at neutral. | 1.2 |
+| The evidence, under the held fraction | 1,139 loop-hours, with all 400 loops held at once | 2.8 |
 | The evidence, on the most-held loop | 6.8 hours held, in holds of 30 minutes with rests of 15 | 10.1 |
 | **The evidence, on the busiest lock** | Each member's pulses and gaps until its slowest receiver can decide, and one train | **11.9** |
 
 The evidence is that of `benchmarks/fair_bound.py`: a perfect scheduler that knows each channel's noise and lag, at the configured error rates. It is a model, and no strict bound.
 It has no washouts, sizing trains or failed trains, and it lets the lock work through the rests. If all members rested together, the lock would need 17.9 hours.
+
+## At the limits
+
+All of these ran in **virtual time**, on one machine with 9 cores, once each. Every pair got a verdict, with no false detection and no violation.
+The first two are from `generate_scenario.py`, and the others from `vantra scenario generate`. Hours are plant time.
+
+| fleet; seed | pairs | limit | hours; over the limit | 50%; 90%; 99% of the pairs | held loop-hours | recall | what set the end |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 400 loops; 9371 | 24,368 | 11.9 | 37.3; 3.1 | 5; 12; 23 | 3,965 | 1 | Its largest resource, of 48 members |
+| **4,000 loops**; 9373 | 240,956 | 17.4 | 53.6; 3.1 | 5; 12; 26 | 39,527 | 0.999 | Its largest resource, of 67 members. 90% of the resources had finished at hour 36. |
+| 100 loops; 9378 | 4,892 | 6.9 | 23.6; 3.4 | 4; 11; 17 | 832 | 1 | The baseline for the rows of 100 loops. |
+| 100 loops, `--harsh --faults`; 9376 | 4,980 | 21.7 | 106.6; 4.9 | 32; 51; 83 | 3,650 | 1 | Slow channels, and 794 faults that voided 806 experiments |
+| 100 loops, `--mixed-channels`; 9375 | 5,182 | 15.2 | 91.8; 6.0 | 48; 70; 85 | 2,045 | 1 | No tail: the median pair's sender pushed in 11 rounds, against 3. |
+| 150 loops, `--crowded-resource 150`; 9374 | 22,350 | 36.5 | **158.1**; 4.3 | 15; 69; 106 | 8,816 | 1 | The last coupling was confirmed at hour 125. Then nearly every round held all 150 loops for one train. |
+| 100 loops, `--max-held-fraction 0.2`; 9377 | 4,972 | 13.4 | **144.9; 10.8** | 71; 112; 136 | 1,773 | 1 | Its holds alone need 89 hours at 20 loops. [Rounds were also cancelled without a fault](bug-planned_hold_end_cancels_round.md). |
+
+- **More loops cost nothing in plant time; larger resources do.** Ten times the loops left the median and the 90% where they were. One resource of 150 members nearly uses up the week.
+- **The simulator sets the largest fleet here.** 4,000 loops took 53 real minutes and 146 CPU-minutes. At 8,000 loops, a round took about 300 s on 3 cores, so that run was stopped in its second round.
+  No larger fleet than 400 ran on real processes for this entry; [docs/scale.md](../docs/scale.md) has those.
 
 ## What stands in the way of twice the limit
 
