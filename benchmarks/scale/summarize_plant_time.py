@@ -117,7 +117,7 @@ class SweepRun:
 
 
 def summarize_limits(run: SweepRun) -> dict[str, Any]:
-    """The limit is the largest of the fair bound's three durations. `measured` counts the same for this run."""
+    """The limit is the largest of the fair bound's three durations. `measured` has those of this run."""
     settings = run.topology.settings
     costs, lease_seconds = compute_loop_costs(run.scenario), Counter[str]()
     resource = max(run.members, key=lambda x: sum(costs[y].lock_seconds for y in run.members[x]))
