@@ -11,14 +11,23 @@ from tests.cluster.test_signing_key import wait_for_outcome
 from vantra.cluster.backup import load_backup, write_backup
 from vantra.cluster.config import ExternalEtcd
 from vantra.coordinator.membership.epochs import EPOCH_CHECK_SECONDS, load_epoch_id
-from vantra.store.format import FORMAT_KEY
-from vantra.store.interface import Delete
+from vantra.store.format import FORMAT_KEY, RESTORING
+from vantra.store.interface import Delete, Put
 
 RESTART_MESSAGE = "The store was restored while this worker ran"
 
 
-@pytest.mark.parametrize("has_new_cluster_id", [True, False])
-async def test_worker_restarts_after_a_restore(tmp_path, has_new_cluster_id):
+@pytest.mark.parametrize(
+    ("has_new_cluster_id", "resumes_during_load"),
+    [
+        (True, False),
+        (False, False),
+        pytest.param(
+            True, True, marks=pytest.mark.xfail(strict=True, reason="restarted_worker_serves_partial_restore")
+        ),
+    ],
+)
+async def test_worker_restarts_after_a_restore(tmp_path, has_new_cluster_id, resumes_during_load):
     """A new etcd cluster starts below the worker's revision. An existing etcd keeps its id and revision."""
     async with create_node_cluster(tmp_path / "etcd", node_count=1) as etcd:
         etcd.start_member(0)
@@ -48,7 +57,16 @@ async def test_worker_restarts_after_a_restore(tmp_path, has_new_cluster_id):
                 await load_backup(store, tmp_path / "backup", time.time() + 1, is_private=True)
                 return True
 
-            await wait_until(restore_store)
+            if resumes_during_load:
+                await wait_until(lambda: store.commit([], [Put(FORMAT_KEY, RESTORING)]))
+                for process in processes:
+                    process.resume()
+                await cluster.wait_for_message(0, "The store ")
+                await asyncio.sleep(3 * EPOCH_CHECK_SECONDS)
+                assert RESTART_MESSAGE not in cluster.read_log(0)
+                await load_backup(store, tmp_path / "backup", time.time() + 1)
+            else:
+                await wait_until(restore_store)
             for process in processes:
                 process.resume()
             await cluster.wait_for_message(0, RESTART_MESSAGE)
