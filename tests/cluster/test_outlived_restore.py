@@ -18,14 +18,7 @@ RESTART_MESSAGE = "The store was restored while this worker ran"
 
 
 @pytest.mark.parametrize(
-    ("has_new_cluster_id", "resumes_during_load"),
-    [
-        (True, False),
-        (False, False),
-        pytest.param(
-            True, True, marks=pytest.mark.xfail(strict=True, reason="restarted_worker_serves_partial_restore")
-        ),
-    ],
+    ("has_new_cluster_id", "resumes_during_load"), [(True, False), (False, False), (True, True)]
 )
 async def test_worker_restarts_after_a_restore(tmp_path, has_new_cluster_id, resumes_during_load):
     """A new etcd cluster starts below the worker's revision. An existing etcd keeps its id and revision."""
@@ -61,7 +54,7 @@ async def test_worker_restarts_after_a_restore(tmp_path, has_new_cluster_id, res
                 await wait_until(lambda: store.commit([], [Put(FORMAT_KEY, RESTORING)]))
                 for process in processes:
                     process.resume()
-                await cluster.wait_for_message(0, "The store ")
+                await cluster.wait_for_message(0, "The store belongs to another etcd cluster")
                 await asyncio.sleep(3 * EPOCH_CHECK_SECONDS)
                 assert RESTART_MESSAGE not in cluster.read_log(0)
                 await load_backup(store, tmp_path / "backup", time.time() + 1)

@@ -47,7 +47,7 @@ from vantra.clock import MonotonicClock
 from vantra.coordinator.analysis.process import AnalysisProcess, Priority
 from vantra.coordinator.child_process import hide_main_module
 from vantra.coordinator.membership.election import CoordinatorRole
-from vantra.coordinator.membership.epochs import wait_for_next_epoch
+from vantra.coordinator.membership.epochs import wait_for_complete_store, wait_for_next_epoch
 from vantra.coordinator.membership.wall_clock_vote import WallClockVote
 from vantra.coordinator.node import Coordinator
 from vantra.coordinator.safety.stop_storage import DirectoryStopStorage
@@ -214,13 +214,25 @@ async def _run_worker(settings: ServerSettings) -> None:
         await wait_for_next_epoch(store)  # An existing etcd keeps its cluster id.
         exit_after_restore()
 
+    async def monitor_cluster_id() -> None:
+        """`store` refuses the other cluster. A new worker would serve it while its backup is loading."""
+        await has_other_cluster.wait()
+        logger.warning("The store belongs to another etcd cluster; waiting until its restore is complete")
+        other_store = EtcdStore(settings.etcd_endpoints, etcd_context)
+        try:
+            await wait_for_complete_store(other_store)
+        finally:
+            await other_store.close()
+        exit_after_restore()
+
+    has_other_cluster = asyncio.Event()
     store = EtcdStore(
         settings.etcd_endpoints,
         etcd_context,
         progress_seconds=settings.etcd_progress_seconds,
-        on_other_cluster=exit_after_restore,
+        on_other_cluster=has_other_cluster.set,
     )
-    epoch_monitor = asyncio.create_task(monitor_epoch())
+    monitors = [asyncio.create_task(x) for x in (monitor_epoch(), monitor_cluster_id())]
     try:
         async with open_worker(
             settings,
@@ -231,7 +243,8 @@ async def _run_worker(settings: ServerSettings) -> None:
             event_loop.remove_reader(sys.stdin)
             logger.info("Stopping")
     finally:
-        epoch_monitor.cancel()
+        for monitor in monitors:
+            monitor.cancel()
         await store.close()
 
 

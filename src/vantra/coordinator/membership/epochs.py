@@ -35,6 +35,15 @@ async def wait_for_next_epoch(store: Store) -> None:
         await asyncio.sleep(EPOCH_CHECK_SECONDS)
 
 
+async def wait_for_complete_store(store: Store) -> None:
+    """Return once `store` is initialized, or its restore is complete."""
+    while True:
+        with suppress(StoreError):
+            if (entry := await store.get(FORMAT_KEY)) and entry.value != RESTORING:
+                return
+        await asyncio.sleep(EPOCH_CHECK_SECONDS)
+
+
 class EpochCache:
     """No worker outlives a restore, so the id is constant once the store has one."""
 
