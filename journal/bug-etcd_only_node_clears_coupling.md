@@ -8,6 +8,6 @@
 
 **Cost.** One read a second on such a node, and one write a second while the key is absent.
 
-**Limit.** After a restore, a node that is still absent may return with 0.3.0, so the further probes wait for it as they do during an upgrade.
+A node that is [absent after a restore](bug-absent_node_keeps_old_probes.md) had the same effect.
 
 **Test.** `test_node_without_workers_counts_for_the_extended_format` in `tests/coordinator/test_format_switch.py`.

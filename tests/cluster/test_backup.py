@@ -79,7 +79,6 @@ async def test_backup_keeps_the_format_of_its_store(tmp_path, stored_format):
     assert await read_format(restored) == stored_format
 
 
-@pytest.mark.xfail(strict=True, reason="absent_node_keeps_old_probes")
 async def test_restored_store_has_the_extended_format_before_every_node_has_started(tmp_path):
     original, restored = MemoryStore(), MemoryStore()
     await initialize_format(original)

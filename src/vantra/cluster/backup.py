@@ -22,7 +22,7 @@ from vantra.cluster.restored_hosts import HOSTS_KEY
 from vantra.cluster.store_format import READABLE_FORMATS, read_format
 from vantra.coordinator.safety.restore import start_new_epoch
 from vantra.files import open_atomically
-from vantra.store.format import EXTENDED_FORMAT_KEY, FIRST_FORMAT_VALUE, FORMAT_KEY, RESTORING
+from vantra.store.format import EXTENDED_FORMAT_KEY, FIRST_FORMAT_VALUE, FORMAT_KEY, FORMAT_VALUE, RESTORING
 from vantra.store.interface import (
     MAX_REQUEST_BYTES,
     MAX_TRANSACTION_OPERATIONS,
@@ -123,7 +123,9 @@ async def load_backup(
         raise ClusterError(f"cannot start a new token epoch: {error}") from error
     with gzip.open(path) as stream:
         stored_format = _read_header(stream, path)
-    await _commit_fenced(store, fence, [Put(FORMAT_KEY, stored_format)])
+    # No restore happens during an upgrade, so a node that stays absent must not withhold the extended format.
+    extension = [Put(EXTENDED_FORMAT_KEY, b"")] if stored_format == FORMAT_VALUE else []
+    await _commit_fenced(store, fence, [Put(FORMAT_KEY, stored_format), *extension])
 
 
 def _is_data_key(key: str) -> bool:
