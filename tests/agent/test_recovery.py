@@ -251,6 +251,17 @@ async def test_replacement_that_has_not_run_a_trial_prolongs_no_foreign_hold_by_
     assert harness.plant.list_values() == [NEUTRAL] and not harness.agent.is_held
 
 
+@pytest.mark.xfail(strict=True, reason="replacement_waits_a_dwell_time_past_the_cap")
+@use_virtual_time
+async def test_replacement_without_state_resumes_within_two_trials_after_the_cap():
+    harness = Harness(replace(LOOP, min_dwell_seconds=60))
+    await sleep_until(5000)  # The hold of its predecessor has reached the cap.
+    await harness.start_agent()
+    harness.service.send_message(FOREIGN_REVOCATION)
+    await asyncio.sleep(30)
+    assert not harness.agent.is_held
+
+
 @use_virtual_time
 async def test_rest_starts_at_the_end_of_a_foreign_push():
     harness = await start_harness()
