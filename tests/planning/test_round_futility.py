@@ -45,7 +45,6 @@ def test_futility(remaining_loops, now, expected):
     assert (FutilityTracker(build_index()).find_check_time(set(remaining_loops), now) == now) is expected
 
 
-@pytest.mark.xfail(strict=True, reason="planned_hold_end_cancels_round")
 @pytest.mark.parametrize("end", [300, 660])
 def test_train_is_not_lost_with_a_loop_whose_hold_was_planned_to_end_earlier(end):
     tracker = FutilityTracker(build_index(required_hold=(0, end)))

@@ -56,10 +56,21 @@ class FutilityTracker:
         return any(
             experiment.id in hold.confirmations
             and all(
-                self._holds_until(x, experiment.lease_end, remaining_loops, now) for x in hold.required_loops
+                self._ends_before(x, experiment.lease_end)
+                or self._holds_until(x, experiment.lease_end, remaining_loops, now)
+                for x in hold.required_loops
             )
             for hold in holds
         )
+
+    def _ends_before(self, loop_id: str, time: float) -> bool:
+        """Return whether the loop's hold is planned to end before `time`.
+
+        A train does not depend on such a loop. `Hold.required_loops` lists it for another train of that hold,
+        or as a cleared neighbor for which `max_held_fraction` or its cap leaves no room.
+        """
+        hold = self._index.holds.get(loop_id)
+        return hold is not None and hold.end < time
 
     def _holds_until(self, loop_id: str, time: float, remaining_loops: Set[str], now: float) -> bool:
         return loop_id in remaining_loops or self._exit_times.setdefault(loop_id, now) >= time
