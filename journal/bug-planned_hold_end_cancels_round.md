@@ -1,7 +1,5 @@
 # A hold that ends as planned can cancel its round
 
-Status: open
-
 **Found by** [a profile of sweeps](sweep-time.md#at-the-limits). With 100 loops and `--max-held-fraction 0.2` (seed 9377), 21 experiments were voided as `cancelled`, although there was no fault.
 In one round, three trains were lost, and three loops had already held for them. No verdict was wrong: the trains ran in later rounds.
 
@@ -9,4 +7,6 @@ In one round, three trains were lost, and three loops had already held for them.
 `FutilityTracker` took a train for lost once any of them had left, even at the planned end of its hold. The detector would have accepted that train, and named the loop as a possible relay.
 If no other experiment remained, the round was cancelled.
 
-**Test.** `test_train_is_not_lost_with_a_loop_whose_hold_was_planned_to_end_earlier`, expected to fail.
+**Fix.** A loop whose hold is planned to end before a train does not count for that train.
+
+**Test.** `test_train_is_not_lost_with_a_loop_whose_hold_was_planned_to_end_earlier` in `tests/planning/test_round_futility.py`.
