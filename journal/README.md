@@ -7,7 +7,7 @@ time; [docs/](../docs) has the current ones. An entry that a later one supersede
 | --- | --- |
 | Detection | [the test](cfar.md), [one model for screening](screening-model.md), [neighbours' curves](neighbor-curves.md), [a self-confirming noise scale](raw-scale.md), [deciding a test](test-decisions.md), [wrong clearances](wrong-clearances.md), [honest sizes](effect-sizes.md), [rare events and dead channels](idle-channels.md), [error codes](error-codes.md), [estimating a lag](lag-estimation.md), [other step responses](step-responses.md), [which push a verdict names](harmful-probe.md), [irregular responses](irregular-responses.md), [washouts](washouts.md) |
 | Detection, superseded | [lag bounds](lag-bound.md), [misses at `min_effect`](miss-rate.md), [the sender's phases](sender-phases.md) |
-| Cost of a sweep | [held loop-hours](hold-cost.md), [planning rounds](round-planner.md), [cohorts and overloaded sweeps](round-cohorts.md) |
+| Cost of a sweep | [where the time goes](sweep-time.md), [held loop-hours](hold-cost.md), [planning rounds](round-planner.md), [cohorts and overloaded sweeps](round-cohorts.md) |
 | Running a sweep | [the driver](sweep-driver.md), [the deadline](sweep-deadline.md), [estimates](sweep-estimate.md), [the end under faults](sweep-tail.md), [open pairs](sweep-completion.md), [the expected end](sweep-forecast.md), [unfinished pairs and later sweeps](sweep-carry-over.md), [the time of day](sweep-time-of-day.md) |
 | Diagnosis and alerts | [diagnosis](diagnosis.md), [sustained checks](sustained-checks.md), [alerts across a failover](alerts.md), [stable alerts](stable-alerts.md) |
 | Leases and plant safety | [fenced leases](fenced-leases.md), [proof of neutral](agent-proof-of-neutral.md), [read-back](agent-readback.md), [duplicate processes](duplicate-processes.md), [amplitudes](amplitude-recovery.md), [the latency of a stop](stop-latency.md), [holes in the promises](remaining-promise-holes.md) |
@@ -26,8 +26,6 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 
 | name | bug |
 | --- | --- |
-| [codes_on_coarse_sensor](bug-codes_on_coarse_sensor.md) | Frequent error codes on a coarse sensor raise its noise unit |
-| [confirmed_probe_hides_late_release](bug-confirmed_probe_hides_late_release.md) | An immediate effect of one probe hides a late-released harm of the other |
 | [costly_carried_pairs_finish_last](bug-costly_carried_pairs_finish_last.md) | A sweep decides cheap pairs before the costly ones that it continues |
 | [delayed_first_timeouts_cleared](bug-delayed_first_timeouts_cleared.md) | Timeouts that appear long after a push are cleared on a channel that has shown none |
 | [K1](bug-K1.md) | On overloaded cores, failover, guardrails and stops exceed their time limits |
@@ -36,8 +34,6 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 | [K7](bug-K7.md) | Without `limits`, the agent applies whatever extremes an operator configures |
 | [K10](bug-K10.md) | A second failure while a restarted node is a learner loses the quorum |
 | [K15](bug-K15.md) | A revoked credential can make emergency stops on an isolated node that lost its disk |
-| [lasting_timeouts_cleared_beside_usual_ones](bug-lasting_timeouts_cleared_beside_usual_ones.md) | Timeouts that outlast their cause can be cleared on a channel that has some at neutral |
-| [late_release_cleared_by_chance](bug-late_release_cleared_by_chance.md) | A step that is released 30 trials late was once cleared |
 | [N2](bug-N2.md) | No sweep of 20,000 or more loops was seen to end |
 | [N3](bug-N3.md) | Under constant faults, a pair that needs a time of day loses all of its attempts |
 | [N4](bug-N4.md) | Many cleared pairs can reopen late in a sweep |
@@ -45,13 +41,16 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 | [N6](bug-N6.md) | Pairs end as `held_fraction` or `unknown_lag` |
 | [N7](bug-N7.md) | Some kinds of sensor leave pairs without a verdict |
 | [release_beyond_washout_cleared](bug-release_beyond_washout_cleared.md) | A response that outlasts a washout, and that the sender's trials keep on, is cleared |
-| [removed_host_serves_external_etcd](bug-removed_host_serves_external_etcd.md) | With an existing etcd, a replaced host serves under its successor's name |
+| [removed_host_serves_external_etcd](bug-removed_host_serves_external_etcd.md) | With an existing etcd, a replaced host served under its successor's name |
 | [replaced_key_is_accepted_again](bug-replaced_key_is_accepted_again.md) | A replaced signing key is accepted again on a node with current data |
+| [replacement_waits_a_dwell_time_past_the_cap](bug-replacement_waits_a_dwell_time_past_the_cap.md) | A replacement without its state waits for a dwell time, although the cap has passed |
 | [scraped_readback_delays_resume_after_stop](bug-scraped_readback_delays_resume_after_stop.md) | With a scraped read-back, trials resumed late after a stop |
-| [slightly_weaker_harm_gives_complete_limit](bug-slightly_weaker_harm_gives_complete_limit.md) | A harm that is less than a quarter weaker during the diagnosis gives a complete limit |
-| [stale_sample_overrides_unrecorded_write](bug-stale_sample_overrides_unrecorded_write.md) | After an outage of the actuator, a ramp can move a tuner that records no parameters back toward the push |
+| [small_late_release_cleared](bug-small_late_release_cleared.md) | A late release below 10 noise units was cleared with a bound below its size |
+| [stale_sample_overrides_unrecorded_write](bug-stale_sample_overrides_unrecorded_write.md) | A ramp back from a scraped sample can move a loop toward the push, over a write that nobody recorded |
+| [two_part_release_missized](bug-two_part_release_missized.md) | A push with an immediate part and a late release is sized beyond its error |
 | [unchecked_damage_is_copied](bug-unchecked_damage_is_copied.md) | A flipped bit without a checksum can spread from etcd's leader |
 | [unconnected_duplicate_clears_coupling](bug-unconnected_duplicate_clears_coupling.md) | An unconnected duplicate process made a strong coupling uncoupled |
+| [veto_blocks_slow_channel](bug-veto_blocks_slow_channel.md) | A periodic veto leaves the pairs of a slow channel undecided |
 | [W4](bug-W4.md) | A response with a slow part is sized beyond its errors |
 | [W5](bug-W5.md) | A large coupling that is active in only some experiments can be cleared |
 | [W9](bug-W9.md) | A response that needs a longer push than screening uses is cleared |
@@ -62,8 +61,10 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 
 | name | bug |
 | --- | --- |
+| [absent_node_keeps_old_probes](bug-absent_node_keeps_old_probes.md) | After a restore, an absent node left loops with the probes of 0.3.0 |
 | [acknowledged_stop_vanishes](bug-acknowledged_stop_vanishes.md) | An acknowledged stop with a released id vanished |
 | [added_parameter_withdraws_range](bug-added_parameter_withdraws_range.md) | Adding a parameter withdrew the ranges of the others |
+| [agent_fights_resumed_controller](bug-agent_fights_resumed_controller.md) | After an outage of the actuator, the agent's ramp fought the resumed controller without end |
 | [amplitude_reset_hides_growth](bug-amplitude_reset_hides_growth.md) | After an amplitude reset, no growth outdated a limit |
 | [analysis_child_lacks_unit_history](bug-analysis_child_lacks_unit_history.md) | A large fleet's couplings kept bounds in a channel's old unit |
 | [apply_of_another_agent_drops_record](bug-apply_of_another_agent_drops_record.md) | `record_parameters` was ignored inside the `apply` of another loop |
@@ -77,17 +78,21 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 | [calm_interval_collapses_min_effect](bug-calm_interval_collapses_min_effect.md) | An interval of low noise collapsed `min_effect`, and uncoupled pairs stayed open |
 | [calm_interval_lists_false_spread](bug-calm_interval_lists_false_spread.md) | After an interval of low noise, a verdict listed a spread that no push causes |
 | [cancelled_push_is_blamed](bug-cancelled_push_is_blamed.md) | A violation halved senders whose pushes had been cancelled |
+| [cancelled_push_is_not_marked_disturbed](bug-cancelled_push_is_not_marked_disturbed.md) | A neighbour's trials were undisturbed during the push of a sender that had missed a cancellation |
 | [changes_calls_unmeasured_pair_uncoupled](bug-changes_calls_unmeasured_pair_uncoupled.md) | The list of changes called a pair without a verdict uncoupled |
 | [changes_cursor_switches_baseline](bug-changes_cursor_switches_baseline.md) | A cursor of `/v1/changes` switched its baseline |
 | [child_signal_ends_tuner](bug-child_signal_ends_tuner.md) | SIGTERM to a child that had just been forked ended its parent |
 | [cli_list_truncated_silently](bug-cli_list_truncated_silently.md) | `vantra audit` and `vantra holds` did not mark a truncated list |
 | [client_hangs_on_upload](bug-client_hangs_on_upload.md) | `ApiClient` hung on a large change to a paused node |
 | [client_sends_nan_as_null](bug-client_sends_nan_as_null.md) | The Python client sent NaN as null, which removed a limit |
+| [clock_skew_repeats_scheduled_sweep](bug-clock_skew_repeats_scheduled_sweep.md) | A leader whose wall clock was 1 s behind repeated the weekly sweep |
 | [close_abandons_ramp_after_outage](bug-close_abandons_ramp_after_outage.md) | `close()` abandoned the ramp back from a push after an outage of the actuator |
 | [close_fails_recording_apply](bug-close_fails_recording_apply.md) | `Agent.close()` failed every `apply` that calls `record_parameters` |
 | [close_in_signal_handler_deadlocks](bug-close_in_signal_handler_deadlocks.md) | `Agent.close()` in a signal handler could hang the tuner |
 | [close_with_scraped_readback_keeps_lease](bug-close_with_scraped_readback_keeps_lease.md) | An agent with a scraped read-back closed without releasing its lease |
 | [coarser_rounding_voids_every_ramp](bug-coarser_rounding_voids_every_ramp.md) | Rounding coarser than the declared step voided every ramp |
+| [codes_on_coarse_sensor](bug-codes_on_coarse_sensor.md) | Frequent error codes on a coarse sensor raised its noise unit |
+| [confirmed_probe_hides_late_release](bug-confirmed_probe_hides_late_release.md) | An immediate effect hid a late-released harm of the same sender |
 | [copied_damage_outvotes_intact_member](bug-copied_damage_outvotes_intact_member.md) | A flipped bit on one disk reached all three |
 | [copied_state_frees_live_sender](bug-copied_state_frees_live_sender.md) | A copy of the state directory released a live sender's lease |
 | [corrupt_alert_stays_forever](bug-corrupt_alert_stays_forever.md) | A corrupt alert record stopped all alerts, or stayed for good |
@@ -97,6 +102,7 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 | [corrupt_old_fleet_passes_backup](bug-corrupt_old_fleet_passes_backup.md) | A corrupt old fleet version broke reads of intact maps |
 | [corrupt_receiver_lowers_version](bug-corrupt_receiver_lowers_version.md) | The recovery of a corrupt receiver could lower a pair's version |
 | [corrupt_record_disables_stop](bug-corrupt_record_disables_stop.md) | A corrupt epoch record disabled emergency stops |
+| [corrupt_records_drop_pairs](bug-corrupt_records_drop_pairs.md) | With several corrupt records, a sweep completed with 0 pairs |
 | [corrupt_revocation_is_permanent](bug-corrupt_revocation_is_permanent.md) | A corrupt revocation refused its loop for good |
 | [crash_loop_disables_guardrail](bug-crash_loop_disables_guardrail.md) | A tuner in a crash loop counted as guarding, although it never read |
 | [cursor_survives_restore](bug-cursor_survives_restore.md) | A cursor from before a restore returned another map under the same revision |
@@ -106,6 +112,7 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 | [dated_reading_breaks_guardrail](bug-dated_reading_breaks_guardrail.md) | A guardrail violation in a `DatedReading` never reached the service |
 | [dated_reading_stalls_async_ramp](bug-dated_reading_stalls_async_ramp.md) | One exception froze an `AsyncAgent` in mid-ramp |
 | [declared_lag_ignored_on_weak_sides](bug-declared_lag_ignored_on_weak_sides.md) | A diagnosis sought slow parts that the channel's declared lag excludes |
+| [declared_max_lag_lifts_reduction](bug-declared_max_lag_lifts_reduction.md) | The tail of a push's own violation counted as an outside cause |
 | [delay_masks_closing_phase_of_ramp](bug-delay_masks_closing_phase_of_ramp.md) | A receiver with a delay voided every push of a slew-limited sender |
 | [delayed_source_blames_wrong_sender](bug-delayed_source_blames_wrong_sender.md) | A violation in a delayed sample was attributed to the pushes at its arrival |
 | [delayed_source_voids_most_experiments](bug-delayed_source_voids_most_experiments.md) | Most experiments were void on a channel whose samples arrive several trials late |
@@ -117,13 +124,16 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 | [deposed_leader_retries_resolved_alert](bug-deposed_leader_retries_resolved_alert.md) | A deposed leader fired a resolved alert again, for 24 hours |
 | [diagnosis_drops_reconfigured_receiver](bug-diagnosis_drops_reconfigured_receiver.md) | A new diagnosis widened a range into the harm of a receiver that it left out |
 | [diagnosis_outside_measurement_hours](bug-diagnosis_outside_measurement_hours.md) | The diagnosis that a schedule starts ignored the measurement hours |
+| [diagnosis_violation_ends_pushes](bug-diagnosis_violation_ends_pushes.md) | One unrelated violation during a diagnosis stopped a sender for good |
 | [disk_snapshot_frees_live_sender](bug-disk_snapshot_frees_live_sender.md) | A disk snapshot of a state directory released the original's lease |
 | [dwell_ignored_after_controller_write](bug-dwell_ignored_after_controller_write.md) | A hold's first move ignored the dwell time after a controller's write |
 | [dwell_ignored_after_failed_readback](bug-dwell_ignored_after_failed_readback.md) | One failed read-back reversed a push at once |
 | [eight_parameters_cancel](bug-eight_parameters_cancel.md) | With 8 or more parameters, four effects cancelled under every default probe |
 | [endless_blackout_breaks_status](bug-endless_blackout_breaks_status.md) | A blackout until the year 9999 broke the status and the metrics |
 | [error_codes_collapse_limits](bug-error_codes_collapse_limits.md) | A diagnosis fitted error codes as readings |
+| [etcd_only_node_clears_coupling](bug-etcd_only_node_clears_coupling.md) | With an etcd-only node, a restore or an upgrade left loops with the probes of 0.3.0 |
 | [etcd_only_node_ready_before_repair](bug-etcd_only_node_ready_before_repair.md) | Beside a node without workers, `/readyz` was 200 before evidence was repaired |
+| [excluded_neighbor_breaks_limit](bug-excluded_neighbor_breaks_limit.md) | A strong neighbour that could not hold gave a complete limit near neutral |
 | [exclusion_groups_disconnect_agents](bug-exclusion_groups_disconnect_agents.md) | Large exclusion groups kept every agent from connecting |
 | [expiry_hides_own_violation](bug-expiry_hides_own_violation.md) | A sender's own violation was forgotten if its lease expired |
 | [exploring_sender_blocks_guarded_hold](bug-exploring_sender_blocks_guarded_hold.md) | A sender whose trials violate a neighbour's guardrail kept that neighbour from holding |
@@ -132,6 +142,7 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 | [failed_over_exporter_blocks_readings](bug-failed_over_exporter_blocks_readings.md) | A query had no reading after its exporter failed over |
 | [failed_readbacks_skip_ramp](bug-failed_readbacks_skip_ramp.md) | A hold that failed read-backs ended returned to the tuner's values in one step |
 | [failed_replace_blocks_restore](bug-failed_replace_blocks_restore.md) | A failed `--credentials replace` blocked the next restore |
+| [failed_write_disarms_fence](bug-failed_write_disarms_fence.md) | A failed write of neutral disarmed the fence, and the push stayed in force |
 | [fast_tuner_harm_is_averaged_away](bug-fast_tuner_harm_is_averaged_away.md) | A fast tuner's harm in ordinary operation was averaged away |
 | [fence_disarmed_by_replacement_ramp](bug-fence_disarmed_by_replacement_ramp.md) | A replacement's ramp disarmed the fence |
 | [fence_reverts_ramp_beyond_neutral](bug-fence_reverts_ramp_beyond_neutral.md) | A fence set a loop to neutral again after its return had passed neutral |
@@ -139,6 +150,7 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 | [finer_quantum_keeps_noise_unit](bug-finer_quantum_keeps_noise_unit.md) | A quantum that proves finer leaves the noise unit at the coarser one |
 | [fleet_change_forgets_time_of_day](bug-fleet_change_forgets_time_of_day.md) | After a change of a channel's unit, a daily coupling was cleared at other hours |
 | [forked_worker_keeps_lock](bug-forked_worker_keeps_lock.md) | A forked worker kept the dead tuner's lock |
+| [frequent_scrapes_void_slow_calls](bug-frequent_scrapes_void_slow_calls.md) | With frequent samples and slow calls, every push was void |
 | [frequent_timeouts_cleared](bug-frequent_timeouts_cleared.md) | A push that made timeouts 100 times as frequent was cleared |
 | [frozen_guardrail_allows_grant](bug-frozen_guardrail_allows_grant.md) | A paused guardrail loop did not prevent a grant |
 | [frozen_sensor_clears_coupling](bug-frozen_sensor_clears_coupling.md) | A sensor that froze in one sweep cleared a coupling in the next |
@@ -159,6 +171,7 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 | [hold_parameters_restore_exceeds_cap](bug-hold_parameters_restore_exceeds_cap.md) | With hold parameters and a slew limit, the cap cut off the restore |
 | [hold_parameters_void_every_ramp](bug-hold_parameters_void_every_ramp.md) | Hold parameters with a slew limit voided every push to the farther extreme |
 | [huge_code_inflates_min_scale](bug-huge_code_inflates_min_scale.md) | One hold of a huge error code cleared real couplings |
+| [hung_source_drops_all_channels](bug-hung_source_drops_all_channels.md) | A source that hung made all of a sidecar's channels missing |
 | [hung_write_repeats_late](bug-hung_write_repeats_late.md) | A hung write was repeated with exponential backoff |
 | [hung_writes_disable_apply](bug-hung_writes_disable_apply.md) | After 8 hung calls, the agent never called `apply` again |
 | [imprecise_own_shape_missizes](bug-imprecise_own_shape_missizes.md) | Effects on a channel with a rejected or inverse step could be 30% too large |
@@ -179,9 +192,13 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 | [K17](bug-K17.md) | etcd 3.5.6 was accepted, and a backup's header could have the wrong format |
 | [killed_sidecar_leaves_command_running](bug-killed_sidecar_leaves_command_running.md) | A killed sidecar's command outlived its timeout |
 | [lasting_spread_cleared](bug-lasting_spread_cleared.md) | A spread that follows the sender's largest recent setpoint was cleared |
+| [lasting_timeouts_cleared_beside_usual_ones](bug-lasting_timeouts_cleared_beside_usual_ones.md) | Timeouts that outlasted their cause were cleared on a channel that has some at neutral |
 | [lasting_timeouts_misreported](bug-lasting_timeouts_misreported.md) | Timeouts that outlasted their cause were sized too low |
+| [late_release_cleared_by_chance](bug-late_release_cleared_by_chance.md) | A washout that no trial preceded cleared a step that is released late |
 | [late_release_lists_false_probe](bug-late_release_lists_false_probe.md) | A response that was released late could be listed for the other probe too |
 | [late_report_keeps_amplitude](bug-late_report_keeps_amplitude.md) | A violation that was reported after its round reduced nothing |
+| [late_resume_clears_coupling](bug-late_resume_clears_coupling.md) | A slow resume restarted the controller inside the next hold, and a coupling was cleared |
+| [late_samples_exceed_row_limit](bug-late_samples_exceed_row_limit.md) | Observations of several delayed channels had more rows than a node accepts |
 | [late_spread_cleared](bug-late_spread_cleared.md) | A spread that is released late, and that the tuner's own trials keep on, was cleared |
 | [leader_restart_repeats_resolution](bug-leader_restart_repeats_resolution.md) | A leader's orderly restart repeated a resolution |
 | [lifted_blackout_counts_toward_deadline](bug-lifted_blackout_counts_toward_deadline.md) | Lifting a blackout charged its elapsed time to the deadline |
@@ -196,11 +213,15 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 | [mean_harm_hidden_by_variance](bug-mean_harm_hidden_by_variance.md) | A harm of the mean was dropped beside a larger spread, and the limit allowed it |
 | [minority_bit_flip_deletes_verdict](bug-minority_bit_flip_deletes_verdict.md) | A bit that flipped on one disk of three deleted a verdict from all |
 | [mixed_upgrade_stalls_sweep](bug-mixed_upgrade_stalls_sweep.md) | A leader of 7e6012e planned no round for a sender with 8 parameters during an upgrade |
+| [moved_neutral_resolves_harm](bug-moved_neutral_resolves_harm.md) | A push of 3% of the harmful one ended its alert |
+| [moved_sender_keeps_alert](bug-moved_sender_keeps_alert.md) | An alert stayed after its sender had left the channel's resource |
 | [N1](bug-N1.md) | A later sweep under faults left a removed coupling undecided |
 | [N8](bug-N8.md) | A brief outside violation left an innocent sender at half amplitude |
+| [narrower_push_forgets_time_of_day](bug-narrower_push_forgets_time_of_day.md) | A clearance of a shorter push erased the time of day of a daily harm |
 | [narrower_push_hides_growth](bug-narrower_push_hides_growth.md) | After a narrower push, a tripled harm fired no growth alert |
 | [narrower_push_keeps_harm_removed](bug-narrower_push_keeps_harm_removed.md) | After a narrower push, a harm that grew stayed removed |
 | [narrower_push_withdraws_diagnosed_limit](bug-narrower_push_withdraws_diagnosed_limit.md) | A clearance at a narrower push withdrew the range of a harm that only the diagnosis had found |
+| [neighbor_trips_stall_clearance](bug-neighbor_trips_stall_clearance.md) | A coupled neighbour's trips passed for a delayed response of an uncoupled sender |
 | [new_harm_side_keeps_limits_current](bug-new_harm_side_keeps_limits_current.md) | A new harm on the other side left the limit current |
 | [new_signing_key_lasts_one_start](bug-new_signing_key_lasts_one_start.md) | A node that started once with `--new-signing-key` refused its next start |
 | [no_retest_after_long_veto](bug-no_retest_after_long_veto.md) | No retest started after a long veto had ended |
@@ -236,6 +257,7 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 | [partial_fixed_brute_force_raises](bug-partial_fixed_brute_force_raises.md) | `BruteForceSampler` inside a `PartialFixedSampler` still raised in a narrowed range |
 | [partial_stop_confirms_open_push](bug-partial_stop_confirms_open_push.md) | Without a quorum, a stop counted a loop as confirmed while its push was in force |
 | [partitioned_holds_exceed_fraction](bug-partitioned_holds_exceed_fraction.md) | Partitioned loops did not count toward `max_held_fraction` |
+| [paused_node_outlives_restore](bug-paused_node_outlives_restore.md) | A node that was paused during a restore served the earlier history |
 | [paused_node_releases_later_quarantine](bug-paused_node_releases_later_quarantine.md) | A timed-out release freed a later quarantine, and two senders pushed |
 | [paused_node_replays_violation](bug-paused_node_replays_violation.md) | A resumed node took an old violation for a new one, and halved an innocent sender |
 | [paused_node_revives_released_stop](bug-paused_node_revives_released_stop.md) | A resumed node brought back a released stop |
@@ -243,6 +265,7 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 | [pending_restore_overwrites_tuner](bug-pending_restore_overwrites_tuner.md) | A restore that an outage interrupted overwrote a newer write of the tuner |
 | [piped_restore_stages_empty_file](bug-piped_restore_stages_empty_file.md) | A backup from a pipe was staged as an empty file |
 | [plan_refused_after_reordering](bug-plan_refused_after_reordering.md) | The plan of the applied file was refused after its resources were reordered |
+| [planned_hold_end_cancels_round](bug-planned_hold_end_cancels_round.md) | A hold that ends as planned can cancel its round |
 | [privileged_command_outlives_timeout](bug-privileged_command_outlives_timeout.md) | A command that could not be killed outlived the proof of neutral |
 | [prometheus_gap_extends_max_age](bug-prometheus_gap_extends_max_age.md) | One gap in a series let a stale Prometheus sample count as a reading |
 | [prometheus_name_pattern_hides_stale_series](bug-prometheus_name_pattern_hides_stale_series.md) | A fresh series hid a stale one of another name |
@@ -262,23 +285,27 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 | [ramp_misses_write_before_readback](bug-ramp_misses_write_before_readback.md) | A ramp back overwrote another writer's value |
 | [range_aggregate_omits_down_target](bug-range_aggregate_omits_down_target.md) | An aggregate of a range function omitted a target that was down |
 | [range_withdrawn_without_resolution](bug-range_withdrawn_without_resolution.md) | An agent's range was withdrawn although the coupling was not resolved |
+| [readback_outage_suspends_tuning](bug-readback_outage_suspends_tuning.md) | An outage of the read-back from a push on left every trial disturbed |
 | [readded_loop_resolved_without_bound](bug-readded_loop_resolved_without_bound.md) | A coupling was resolved without a bound after its loop had left the fleet |
 | [ready_before_evidence_repair](bug-ready_before_evidence_repair.md) | `/readyz` was 200 before evidence was repaired |
 | [reconnect_clears_standing_violation](bug-reconnect_clears_standing_violation.md) | A reconnection erased a standing violation |
 | [reconnected_duplicate_keeps_verdict](bug-reconnected_duplicate_keeps_verdict.md) | A partitioned duplicate that connected again caused no retest |
 | [rediagnosis_drops_helped_receiver](bug-rediagnosis_drops_helped_receiver.md) | A second diagnosis dropped the limit of a receiver whose verdict is helpful |
 | [reduced_senders_cancel_each_other](bug-reduced_senders_cancel_each_other.md) | After one violation with two suspects, most experiments were cancelled |
+| [reduced_verdict_gives_complete_limit](bug-reduced_verdict_gives_complete_limit.md) | A verdict of a reduced amplitude gave a complete limit at the full one |
 | [refused_release_takes_effect](bug-refused_release_takes_effect.md) | A release that was refused with 507 took effect |
 | [refuted_shape_loses_own_lag](bug-refuted_shape_loses_own_lag.md) | A refuted step response took the measured own lag with it |
 | [released_stop_returns](bug-released_stop_returns.md) | A stop that nodes accepted without service time returned after its release |
 | [removed_channel_resolved_by_unrelated](bug-removed_channel_resolved_by_unrelated.md) | The clearance of an unrelated channel withdrew the range of a removed one |
 | [removed_harm_outlives_trial_reports](bug-removed_harm_outlives_trial_reports.md) | A harm stayed removed after its sender had stopped reporting its parameters |
+| [removed_host_adopts_epoch](bug-removed_host_adopts_epoch.md) | A removed host could take the restored cluster's epoch for its own |
 | [removed_host_breaks_quorum](bug-removed_host_breaks_quorum.md) | A removed host that booted once left voters that ended the quorum |
 | [removed_host_keeps_serving](bug-removed_host_keeps_serving.md) | A removed host's workers ran under the name of its successor |
 | [removed_hosts_admit_each_other](bug-removed_hosts_admit_each_other.md) | Two removed hosts confirmed each other's outdated list of hosts |
 | [removed_majority_keeps_serving](bug-removed_majority_keeps_serving.md) | Two removed hosts of three ran a second cluster |
 | [removed_majority_resumes_serving](bug-removed_majority_resumes_serving.md) | Two removed hosts served again while the remaining host rejoined |
 | [removed_probe_drops_diagnosed_harm](bug-removed_probe_drops_diagnosed_harm.md) | A removed probe dropped the limit of a harm that only the diagnosis had found |
+| [removed_probe_lifts_reduction](bug-removed_probe_lifts_reduction.md) | Removing a harmless probe lifted an amplitude reduction |
 | [removed_probe_resolves_harm](bug-removed_probe_resolves_harm.md) | A harm counted as resolved after its probe was removed from the fleet file |
 | [renamed_parameter_silences_alert](bug-renamed_parameter_silences_alert.md) | A renamed parameter left its harm removed for good |
 | [renewal_leaves_alert_firing](bug-renewal_leaves_alert_firing.md) | A certificate renewal left an alert firing |
@@ -293,27 +320,37 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 | [restart_erases_hold_time](bug-restart_erases_hold_time.md) | A tuner's restart erased its hold from the budget |
 | [restart_repeats_watchdog_restore](bug-restart_repeats_watchdog_restore.md) | A restarted agent repeated the restore of the watchdog |
 | [restart_reserve_aborts_copy](bug-restart_reserve_aborts_copy.md) | A node allocated its freed reserve again, and aborted every copy |
+| [restarted_agent_awaits_sample_beyond_cap](bug-restarted_agent_awaits_sample_beyond_cap.md) | A restarted agent held trials beyond the cap while it waited for a sample of its restore |
 | [restarted_tuner_misses_range](bug-restarted_tuner_misses_range.md) | A restarted tuner got the full range although its agent was connected |
+| [restarted_watchdog_repeats_restore](bug-restarted_watchdog_repeats_restore.md) | A restarted watchdog repeated a finished restore over an operator's value |
+| [restarted_worker_serves_partial_restore](bug-restarted_worker_serves_partial_restore.md) | A worker that returned during the load of a backup served the incomplete store |
 | [restore_drifts_with_readback_offset](bug-restore_drifts_with_readback_offset.md) | A read-back's offset was added to the setpoint at every hold |
 | [restore_dropped_after_short_outage](bug-restore_dropped_after_short_outage.md) | An actuator outage at a hold's end dropped the restore for good |
 | [restore_forgets_retired_key](bug-restore_forgets_retired_key.md) | After a restore, a rolled-back node brought back a leaked signing key |
 | [restore_frees_paused_sender](bug-restore_frees_paused_sender.md) | A restore freed the resource of a paused sender with a second state directory |
 | [restore_ignores_steps_beyond_extreme](bug-restore_ignores_steps_beyond_extreme.md) | A restore ignored `steps` if the tuner's value was beyond `low` or `high` |
+| [restore_leaves_alert_firing](bug-restore_leaves_alert_firing.md) | An alert from after a restored backup was never resolved |
+| [restore_mixes_change_lists](bug-restore_mixes_change_lists.md) | After a restore, `vantra changes` answered with another pair of sweeps |
 | [restore_moves_mount_point](bug-restore_moves_mount_point.md) | The manual's restore failed if the data directory was a mount point |
 | [restored_node_json_reverts_quota](bug-restored_node_json_reverts_quota.md) | A replaced machine's outdated quota made the cluster refuse writes |
+| [retest_takes_neighbor_for_noise](bug-retest_takes_neighbor_for_noise.md) | A retest took a neighbour's new coupling for noise, and cleared a harm |
 | [revocation_accepts_wrong_id](bug-revocation_accepts_wrong_id.md) | `vantra credentials revoke --id` reported success for a wrong id or name |
 | [revocation_misses_later_generation](bug-revocation_misses_later_generation.md) | After a restore, revoking a name missed its later credentials |
 | [rollback_ignores_pending_fleet](bug-rollback_ignores_pending_fleet.md) | Applying the previous file did not withdraw a pending fleet |
+| [rounding_actuator_keeps_limit_incomplete](bug-rounding_actuator_keeps_limit_incomplete.md) | An actuator that rounds kept a limit incomplete |
 | [safety_schedule_without_unfenced_loop](bug-safety_schedule_without_unfenced_loop.md) | Some seeds gave no safety schedule |
 | [scraped_ramp_exceeds_cap](bug-scraped_ramp_exceeds_cap.md) | With a slew limit and a scraped read-back, a dead agent's restore ended after the hold cap |
 | [scraped_readback_voids_every_push](bug-scraped_readback_voids_every_push.md) | A read-back that was scraped less than twice a trial voided every push |
+| [second_channel_forgets_time_of_day](bug-second_channel_forgets_time_of_day.md) | A second effect of a coupled pair was dropped at other hours |
 | [second_diagnosis_drops_retained_harm](bug-second_diagnosis_drops_retained_harm.md) | The second diagnosis after a channel's removal dropped the limit of that channel |
 | [second_interrupt_abandons_ramp](bug-second_interrupt_abandons_ramp.md) | A second Ctrl-C abandoned the ramp back |
 | [second_lag_harm_dropped](bug-second_lag_harm_dropped.md) | A sender's slow harm was dropped if it also had a fast effect |
+| [second_probe_forgets_time_of_day](bug-second_probe_forgets_time_of_day.md) | The effect of a second probe was dropped at other hours |
 | [second_retest_drops_scheduled_sweep](bug-second_retest_drops_scheduled_sweep.md) | Two retests in a row dropped the week's scheduled sweep |
 | [settling_sample_becomes_expected_reading](bug-settling_sample_becomes_expected_reading.md) | A sample of a settling actuator was taken for its rounding |
 | [shared_read_is_refused_early](bug-shared_read_is_refused_early.md) | A read that joined a waiting read got 429 without having waited 0.4 s |
 | [short_cap_receiver_starves_sweep](bug-short_cap_receiver_starves_sweep.md) | A receiver with a short hold cap took every round while other pairs waited |
+| [short_side_misstates_other_push](bug-short_side_misstates_other_push.md) | A verdict scaled every push by the side on which the actuator stopped short |
 | [short_washout_clears_late_release](bug-short_washout_clears_late_release.md) | A late release was cleared if the loops' limits shortened its washout |
 | [shown_fleet_exceeds_size_limit](bug-shown_fleet_exceeds_size_limit.md) | `fleet apply` refused the output of `fleet show` |
 | [sidecar_error_reveals_password](bug-sidecar_error_reveals_password.md) | An error page could put the Base64 of the plant's password into the sidecar's log |
@@ -328,6 +365,7 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 | [silent_peer_delays_slow_leader_check](bug-silent_peer_delays_slow_leader_check.md) | With five nodes, a silent peer delayed the replacement of a slow leader by 5 s |
 | [slew_failed_read_before_rise](bug-slew_failed_read_before_rise.md) | One failed read before a push made the agent jump to the extreme |
 | [slew_limit_washouts_exhaust_budget](bug-slew_limit_washouts_exhaust_budget.md) | A dwell time or a ramp wasted a loop's hold budget on washouts |
+| [slightly_weaker_harm_gives_complete_limit](bug-slightly_weaker_harm_gives_complete_limit.md) | A harm that was less than a quarter weaker during the diagnosis gave a complete limit |
 | [slow_apply_voids_dwelling_push](bug-slow_apply_voids_dwelling_push.md) | With a dwell time, a slow `apply` voided pushes |
 | [slow_apply_voids_every_ramp](bug-slow_apply_voids_every_ramp.md) | With a slew limit, a slow `apply` voided every push |
 | [slow_decay_cleared](bug-slow_decay_cleared.md) | A coupling of 30 noise units with a slow decay was cleared |
@@ -338,6 +376,7 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 | [slow_readback_delays_watchdog_restore](bug-slow_readback_delays_watchdog_restore.md) | With a slow read-back, the watchdog's restore ended after the hold cap |
 | [slow_release_below_trials_cleared](bug-slow_release_below_trials_cleared.md) | A response that is released late, and that the tuner's own trials keep on, was cleared |
 | [slow_release_cleared](bug-slow_release_cleared.md) | A coupling of 50 noise units that released two minutes late was cleared |
+| [slow_resume_is_killed](bug-slow_resume_is_killed.md) | A resume that took over one trial was cancelled at every attempt |
 | [slow_scrape_voids_every_push](bug-slow_scrape_voids_every_push.md) | A slow exporter of `read_parameters` made the agent's own edges look like another writer's |
 | [small_harm_never_alerts](bug-small_harm_never_alerts.md) | A harm of 1.35 times `min_effect` that appeared after the first sweep often did not alert |
 | [spread_collapses_mean_limit](bug-spread_collapses_mean_limit.md) | The spread of far pushes narrowed the limit of the mean to nothing |
@@ -361,6 +400,7 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 | [successive_partitions_stop_writes](bug-successive_partitions_stop_writes.md) | Without `pidfd_getfd`, two ready and connected nodes accepted no write |
 | [suggest_int_leaves_narrowed_range](bug-suggest_int_leaves_narrowed_range.md) | `suggest_int` drew below a narrowed range |
 | [sum_over_targets_is_never_decided](bug-sum_over_targets_is_never_decided.md) | A sum over staggered Prometheus targets never got a verdict for a coupling |
+| [supervisor_imports_delay_start](bug-supervisor_imports_delay_start.md) | A node started a second later than in 0.3.0 |
 | [suspect_labelled_helpful](bug-suspect_labelled_helpful.md) | A suspect was labelled helpful although its other push harmed |
 | [suspended_node_releases_later_quarantine](bug-suspended_node_releases_later_quarantine.md) | A node whose clock had stopped executed an old release |
 | [T1](bug-T1.md) | Several checks had been weakened to fit the code |
@@ -417,6 +457,7 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 | [W14](bug-W14.md) | A confirmed coupling that is active four hours a day could be cleared under faults |
 | [washout_collapses_noiseless_unit](bug-washout_collapses_noiseless_unit.md) | After washouts, a sweep of a plant without noise never ended |
 | [watchdog_fails_recording_apply](bug-watchdog_fails_recording_apply.md) | The watchdog never released a lease if `apply` calls `record_parameters` |
+| [watchdog_fights_resumed_controller](bug-watchdog_fights_resumed_controller.md) | With a scraped read-back, the watchdog overwrote the controller that it had resumed, without end |
 | [watchdog_joins_slow_restore](bug-watchdog_joins_slow_restore.md) | The watchdog joined the restore of a running agent with a slow `apply` |
 | [watchdog_overwrites_restarted_tuner](bug-watchdog_overwrites_restarted_tuner.md) | The watchdog repeated its restore in a restarted tuner's first trial |
 | [watchdog_ramp_exceeds_slew_with_steps](bug-watchdog_ramp_exceeds_slew_with_steps.md) | With `steps`, the watchdog exceeded the slew limit tenfold |
@@ -426,5 +467,8 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 | [watchdog_writes_in_undisturbed_trials](bug-watchdog_writes_in_undisturbed_trials.md) | During an outage of the read-back, the watchdog wrote in trials that were not disturbed |
 | [weak_relays_false_coupling](bug-weak_relays_false_coupling.md) | Relays that were each below `min_effect` added up to a false coupling |
 | [weaker_harm_gives_complete_limit](bug-weaker_harm_gives_complete_limit.md) | A harm that was weaker during the diagnosis gave a complete limit |
+| [web_release_sends_old_token](bug-web_release_sends_old_token.md) | The web map's release sent the token of an earlier quarantine |
+| [worse_diagnosis_is_discarded](bug-worse_diagnosis_is_discarded.md) | A diagnosis that refuted the saved range was discarded |
 | [wrong_node_directory_removes_member](bug-wrong_node_directory_removes_member.md) | A machine with another node's directory removed that node's healthy member |
+| [zeroed_signing_key_is_accepted](bug-zeroed_signing_key_is_accepted.md) | A damaged signing key counted as a replacement |
 | [zeroed_token_file_ends_node](bug-zeroed_token_file_ends_node.md) | A zeroed `bootstrap-token` file ended its node at each start |
