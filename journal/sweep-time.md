@@ -85,12 +85,13 @@ It has no washouts, sizing trains or failed trains, and it lets the lock work th
 
 ## At the limits
 
-All of these ran in **virtual time**, on one machine with 9 cores, once each. Every pair got a verdict, with no false detection and no violation.
-The first two are from `generate_scenario.py`, and the others from `vantra scenario generate`. Hours are plant time.
+All of these ran 64285497 in **virtual time**, on one machine with 9 cores, once each. Every pair got a verdict, with no false detection and no violation.
+The fleets of 400 and 4,000 loops are from `generate_scenario.py`, and the others from `vantra scenario generate`. That of 2,000 has `--faults` without those of the agents. Hours are plant time.
 
 | fleet; seed | pairs | limit | hours; over the limit | 50%; 90%; 99% of the pairs | held loop-hours | recall | what set the end |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | 400 loops; 9371 | 24,368 | 11.9 | 37.3; 3.1 | 5; 12; 23 | 3,965 | 1 | Its largest resource, of 48 members |
+| 2,000 loops, with 69 faults of nodes; 9379 | 117,630 | 13.5 | 49.9; 3.7 | 5; 12; 25 | 19,167 | 0.999 | Its largest resource has 55 members. No experiment was voided. |
 | **4,000 loops**; 9373 | 240,956 | 17.4 | 53.6; 3.1 | 5; 12; 26 | 39,527 | 0.999 | Its largest resource, of 67 members. 90% of the resources had finished at hour 36. |
 | 100 loops; 9378 | 4,892 | 6.9 | 23.6; 3.4 | 4; 11; 17 | 832 | 1 | The baseline for the rows of 100 loops. |
 | 100 loops, `--harsh --faults`; 9376 | 4,980 | 21.7 | 106.6; 4.9 | 32; 51; 83 | 3,650 | 1 | Slow channels, and 794 faults that voided 806 experiments |
