@@ -1,11 +1,12 @@
-# A source that hung made all of a sidecar's channels missing
+# A source that hangs makes all of a sidecar's channels missing
+
+Status: open
 
 **Found by** an independent test of the sidecar, with a `timeout_seconds` above 0.9 trials. A healthy guardrail was stale, no neighbour pushed, and nothing was logged.
 
-**Cause.** The agent cancelled the whole read before the one source timed out.
+**Cause.** The agent cancels the whole read before the one source times out.
 
-**Fix.** With several channels, each source of the agent's read times out after nine tenths of the agent's timeout, and is logged.
+**Built and undone.** Each source timed out after 0.81 trials, and the others' values were returned then. Neighbours pushed again, but the guardrail's value waited for the hung source:
+a sender started back 1.72 trials after a violation instead of 0.92 (hung_source_delays_guardrail). Refusing pushes is the safer fault. A fix needs guardrails that are read apart from other channels.
 
-**Cost.** Such a source has 0.81 trials instead of 0.9.
-
-**Test.** `test_source_that_hangs_leaves_the_other_channels` in `tests/agent/test_sidecar.py`.
+**Test.** `tests/agent/test_sidecar_sources.py`, expected to fail.

@@ -4,9 +4,12 @@
 
 **Cause.** Only a reading ends a push, so the agent repeated its return once a trial. So did the watchdog, since the push's deadline had passed.
 
-**Fix.** After the hold, if the return is written, no write is unresolved and the read-back fails or is over 20 trials old, the agent only reads. Its marker then has no deadline for a watchdog.
+**Fix.** After the hold, if the return is written, no write is unresolved and the read-back fails or repeats a sample over 20 trials old, the agent only reads. Its marker then has no deadline for a watchdog.
 When the source is back, it writes and confirms the return.
 
 **Cost.** An actuator that silently ignored that write gets no repetition during the outage. The lease stays unreleased throughout, as before.
 
-**Test.** `test_trials_are_undisturbed_in_an_outage_of_the_readback` in `tests/agent/test_resumed_writers.py`.
+**Regressions,** found by an independent test of the fix, and fixed: `close()` waited for the hold cap (readback_outage_blocks_close); a source that is always over 20 trials late gave no proof (delayed_readback_never_proves_neutral);
+and a restarted agent stopped writing at neutral, before its restore (restart_in_readback_outage_stays_neutral).
+
+**Tests.** Those on the read-back in `tests/agent/test_resumed_writers.py`.

@@ -10,6 +10,6 @@ A seeded property test draws slew and dwell limits, steps, rounding, read-back o
 
 **Cost.** A slow actuator gets fewer and larger steps: up to 0.4 trials' change with writes of up to 0.3 trials, and up to 0.7 with slower ones. Writes of 0.49 trials cannot keep the first bound,
 since a ramp of 61 s and its half trial of tolerance have room for nine of them, which cover 54 s. Spreading the remainder over all steps cut the largest step of an edge from 10.3 to 7.9 s,
-but its gaps let the watchdog join a restore near the cap, so it was not kept.
+but its gaps let the watchdog join a restore near the cap, so it was not kept. The first bound also lapses if a write and its read-back exceed 0.45 trials, since the extra write made pushes late (slow_calls_void_last_step).
 
 **Tests.** `tests/agent/test_ramps.py::test_slow_writes_complete_a_ramp_in_time` and `tests/agent/test_option_combinations.py`.

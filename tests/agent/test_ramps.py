@@ -160,6 +160,15 @@ async def test_slow_writes_complete_a_ramp_in_time(apply_trials, read_trials, ra
     assert compute_slew_excess(plant.writes, rate) <= rate * stair_seconds + 1e-3
 
 
+@pytest.mark.parametrize("ramp_seconds", [16, 20])
+@use_virtual_time
+async def test_last_step_is_not_split_if_a_slow_readback_leaves_no_time(ramp_seconds):
+    plant = Equipment(apply_seconds=0.25 * TRIAL_SECONDS, read_seconds=0.3 * TRIAL_SECONDS)
+    harness = await start_round(plant, create_ramping_loop((HIGH - NEUTRAL) / ramp_seconds))
+    await sleep_until(HOLD_END + 100)
+    assert harness.service.list_void_reasons() == [None]
+
+
 @pytest.mark.parametrize("rate", [None, RATE])
 @use_virtual_time
 async def test_rounding_to_steps_stays_within_the_limits(rate):

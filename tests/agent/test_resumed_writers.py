@@ -10,6 +10,7 @@ from tests.agent.harness import (
     HIGH,
     HOLD_END,
     LOOP,
+    LOW,
     NEUTRAL,
     PULSE_START,
     TUNED,
@@ -17,6 +18,7 @@ from tests.agent.harness import (
     sleep_until,
     use_virtual_time,
 )
+from tests.agent.test_restores import run_idle_trials
 from tests.agent.test_scraped_readback import start_round
 from tests.agent.test_write_journal import RATE
 from vantra import DatedReading
@@ -96,3 +98,61 @@ async def test_trials_are_undisturbed_in_an_outage_of_the_readback(loop, is_reco
             assert not trial.is_disturbed and plant.value == value
             assert not harness.service.list_messages(ReleaseLease)
     assert harness.service.list_messages(ReleaseLease) and not trial.is_disturbed
+
+
+@pytest.mark.parametrize("is_recorded", [False, True])
+@use_virtual_time
+async def test_ramp_does_not_yield_to_the_default_of_a_restarted_actuator(is_recorded):
+    plant = Equipment()
+    harness = await start_round(plant, create_ramping_loop(RATE), value=HIGH - 1, is_recorded=is_recorded)
+    await sleep_until(FAULT_TIME)
+    plant.rejects_write = lambda: get_time() < RECOVERY_TIME
+    await run_idle_trials(harness.agent, RECOVERY_TIME)
+    plant.set_value(LOW)
+    await run_idle_trials(harness.agent, RECOVERY_TIME + 300)
+    assert plant.value == HIGH - 1 and harness.service.list_messages(ReleaseLease)
+
+
+async def start_readback_outage():
+    plant = Equipment()
+    harness = await start_round(plant)
+    await sleep_until(FAULT_TIME)
+    plant.fails_read = lambda: True
+    return harness
+
+
+@use_virtual_time
+async def test_close_does_not_wait_for_an_unavailable_readback():
+    harness = await start_readback_outage()
+    await sleep_until(HOLD_END)
+    async with harness.agent.trial():
+        harness.agent.record_parameters({"setpoint": LOW})
+    async with asyncio.timeout(2 * TRIAL_SECONDS):
+        await harness.agent.close()
+
+
+@pytest.mark.parametrize("idle_seconds", [0, 20, 120])
+@use_virtual_time
+async def test_replacement_restores_in_an_outage_of_the_readback(idle_seconds):
+    harness = await start_readback_outage()
+    harness.agent.terminate()
+    await harness.start_agent(read_parameters=harness.plant.read_parameters, max_apply_seconds=5)
+    await asyncio.sleep(idle_seconds)
+    await run_idle_trials(harness.agent, FAULT_TIME + 200)
+    assert harness.plant.value == TUNED
+
+
+@pytest.mark.parametrize("scrape_seconds", [1, 60])
+@use_virtual_time
+async def test_readback_that_is_always_late_proves_neutral(scrape_seconds):
+    def read_parameters():
+        time = (get_time() - delay_seconds) // scrape_seconds * scrape_seconds
+        return {"setpoint": DatedReading(plant.get_value_at(time), time, get_time())}
+
+    plant, delay_seconds = Equipment(), 30 * TRIAL_SECONDS
+    harness = await start_round(plant, read_parameters=read_parameters)
+    await sleep_until(FAULT_TIME)
+    assert plant.value == HIGH
+    harness.service.send_message(CancelRound(1))
+    await run_idle_trials(harness.agent, FAULT_TIME + delay_seconds + scrape_seconds + 3 * TRIAL_SECONDS)
+    assert harness.service.list_messages(ReleaseLease)

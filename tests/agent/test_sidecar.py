@@ -1,6 +1,5 @@
 """`vantra agent` with a real Prometheus, and with a tuner written in Bash."""
 
-import asyncio
 import json
 import time
 
@@ -218,19 +217,3 @@ async def test_only_the_health_route_needs_no_key(live):
         for path, expected in (("/healthz", 200), ("/v1/status", 401)):
             async with session.get(path) as response:
                 assert response.status == expected
-
-
-async def test_source_that_hangs_leaves_the_other_channels(live, monkeypatch, caplog):
-    async def fetch_body(source):
-        if source.url.endswith("/hung"):
-            await asyncio.Event().wait()
-        return b"7"
-
-    monkeypatch.setattr("vantra.agent.sidecar.sources.fetch_body", fetch_body)
-    channels = {name: {"http": {"url": f"{live.plant_url}/{name}"}} for name in ("throughput", "hung")}
-    sidecar = Sidecar(write_configuration(live, channels=channels))
-    async with sidecar.serve_api():
-        await wait_until(lambda: sidecar.agent.loop_configuration)
-        async with asyncio.timeout(90):
-            assert await sidecar._read_channels() == {"throughput": 7, "hung": None}
-    assert "cannot read 'hung'" in caplog.text

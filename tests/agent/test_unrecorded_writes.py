@@ -1,6 +1,7 @@
 """A ramp back with a scraped read-back, while another writer leaves no record."""
 
 import asyncio
+import itertools
 import math
 
 import pytest
@@ -101,6 +102,25 @@ async def test_ramp_after_an_outage_waits_for_no_sample_without_a_trial():
     await start_outage(plant)
     await sleep_until(OUTAGE_END + TRIAL_SECONDS + RAMP_SECONDS)
     assert plant.value <= NEUTRAL
+
+
+@use_virtual_time
+async def test_rejected_steps_do_not_make_the_ramp_wait_for_further_samples():
+    plant, counter = ScrapedEquipment(60, phase=OUTAGE_END - 5), itertools.count(1)
+    harness = await start_outage(plant)
+    plant.rejects_write = lambda: get_time() < OUTAGE_END or next(counter) % 3 == 0
+    await run_idle_trials(harness.agent, OUTAGE_END + 600)
+    assert plant.value == TUNED
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="rejected_step_causes_jump")
+@use_virtual_time
+async def test_ramp_back_keeps_the_slew_limit_after_a_rejected_step():
+    plant, counter = ScrapedEquipment(60, phase=OUTAGE_END - 5), itertools.count(1)
+    harness = await start_outage(plant)
+    plant.rejects_write = lambda: get_time() < OUTAGE_END or next(counter) == 3
+    await run_idle_trials(harness.agent, OUTAGE_END + 600)
+    assert compute_slew_excess(plant.list_writes(), RATE) <= MAX_SLEW_EXCESS
 
 
 @OPEN_BUG

@@ -32,6 +32,8 @@ MAX_POSITION_FAILURE_COUNT = 3
 MAX_BACKOFF_EXPONENT = 4
 # The tuner may run several trials in each one for which a sample is awaited.
 MAX_EARLIER_TARGET_COUNT = 4 * MAX_SAMPLE_WAIT_TRIALS
+# One reversal of a ramp may be a fence or a restart of the actuator. A controller repeats it.
+MIN_REVERSAL_COUNT = 2
 FLOAT32_TOLERANCE = 2**-23
 # So that rounding errors leave no remainder after a ramp's last step.
 _STEP_MARGIN_SECONDS = 1e-5
@@ -64,8 +66,11 @@ class Move:
     may_round_to_neutral: bool = False  # For a push that measures a level, and clears no amplitude.
     follows_tuner: bool = False  # `target` is from a trial after the hold, and was never read back.
     yields_to_writer: bool = False  # The hold is over, so another writer's values are as good as `target`.
-    adopted_values: Values = field(default_factory=dict)  # That writer's, which replace the tuner's.
+    expects_writer: bool = False  # A controller, or a tuner that keeps no records, may be running.
+    reversal_times: set[float] = field(default_factory=set)  # Of the steps undone since a failed write.
+    adopted_values: Values = field(default_factory=dict)  # Its values, which replace the tuner's.
     awaits_source: bool = False  # After the hold, it was written, but the read-back is unavailable.
+    seen_sample_time: float = -math.inf  # Of the last read-back that `awaits_source` followed from.
     verified_at: float = -math.inf  # Of the last read-back that matched.
     verified_until: float = -math.inf  # When that read-back is too old to end a phase.
     earliest_start: float = -math.inf  # Until then, only the reads that its first write needs are made.
@@ -521,6 +526,7 @@ class Actuator:
             if not _is_resolved(call):
                 self._add_unresolved_write(call, self._call_token)
             self.failed_write_started_at = call.started_at
+            move.reversal_times.clear()
             self.journal.record_write(None)
             self.position = None  # Even after a rejection, since a fence may have moved the actuator.
             move.failure_count += 1
@@ -565,13 +571,18 @@ class Actuator:
             includes_own_write = is_return and needs_position
             reading = self.journal.infer_reading(call, self._adopted_at, includes_own_write) or reading
         max_age_seconds = MAX_SAMPLE_WAIT_TRIALS * self._context.configuration.trial_seconds
-        is_available = is_complete and call.started_at - call.measured_at <= max_age_seconds
+        is_available = is_complete and (
+            call.started_at - call.measured_at <= max_age_seconds
+            or self._context.is_later_sample(call.measured_at, move.seen_sample_time)
+        )
         if self._read_purpose is _ReadPurpose.AVAILABILITY:
             move.awaits_source &= not is_available
             self._delay_retry(move)
             return
         if self._read_purpose is _ReadPurpose.VERIFICATION and move.yields_to_writer:
-            move.awaits_source = move is self.move and not (is_available or self._unresolved_writes)
+            is_written = move is self.move and (move.follows_tuner or move.written_values == move.target)
+            move.awaits_source = is_written and not (is_available or self._unresolved_writes)
+            move.seen_sample_time = call.measured_at if is_complete else move.seen_sample_time
         if is_complete and self._is_awaited_sample(move, call):
             self._read_purpose = _ReadPurpose.VERIFICATION
         if move is not self.move:
@@ -689,20 +700,22 @@ class Actuator:
         detector.record_reading(reading)
 
     def _yield_to_writer(self, move: Move, reading: Values, baseline: Values) -> None:
-        """Adopt the values that a controller or the tuner has moved away from the target since `baseline`.
+        """Adopt the values that a controller or the tuner keeps moving away from the target.
 
         A ramp would never reach its target against that writer. A slow or stuck actuator does not move away.
         """
         context = self._context
         may_be_own_write = self._unresolved_writes or context.now < context.watchdog_active_until
-        if not move.yields_to_writer or move.follows_tuner or may_be_own_write:
+        if not move.expects_writer or move.follows_tuner or may_be_own_write:
             return
         values = context.configuration.owner_limits.clamp_values(self._correct_reading(reading))
         for name in values.keys() & baseline.keys() & move.target.keys():
             target = move.target[name]
             error_growth = abs(reading[name] - target) - abs(baseline[name] - target)
             if error_growth > 2 * compute_tolerance(context.configuration.loop.parameters[name], target):
-                move.adopted_values[name] = values[name]
+                move.reversal_times.add(self.succeeded_at)
+                if len(move.reversal_times) >= MIN_REVERSAL_COUNT:
+                    move.adopted_values[name] = values[name]
         move.replace_target(move.target)
 
     def _handle_missing_position(self, move: Move) -> None:

@@ -29,7 +29,6 @@ from vantra.agent.limits import OwnerLimits, Values
 from vantra.agent.local_duplicates import OfflineFlag
 from vantra.agent.machine import AgentMachine
 from vantra.agent.marker import MarkerStorage
-from vantra.agent.sampling import READ_TIMEOUT_TRIALS
 from vantra.agent.session import SessionRunner
 from vantra.agent.signals import defer_interrupt, register_agent, unregister_agent
 from vantra.agent.transport import Connector
@@ -172,11 +171,6 @@ class AsyncAgent:
     def loop_configuration(self) -> Loop | None:
         """The loop's entry in the fleet, or None if the agent has never received it."""
         return self._machine.context.configuration.loop if self._machine.is_configured else None
-
-    @property
-    def read_timeout_seconds(self) -> float:
-        """The event-loop seconds after which a call of `read` counts as missing."""
-        return READ_TIMEOUT_TRIALS * self._machine.context.configuration.trial_seconds / self._clock.speed
 
     @property
     def recommended_ranges(self) -> dict[str, tuple[float, float]]:

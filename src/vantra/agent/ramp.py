@@ -11,6 +11,8 @@ RAMP_STEPS_PER_TRIAL = 5
 MAX_POSITION_AGE_STEPS = 2
 # `apply` may take this long. Any longer duration is a fault or a pause, with which no step catches up.
 MAX_WRITE_TRIALS = 0.5
+# A write and its read-back that take longer leave no margin in an edge's tolerance of half a trial.
+MAX_SPLIT_CALL_TRIALS = 0.45
 WRITE_DURATION_COUNT = 4
 # A read beside a ramp is planned to return this long before the next step.
 STEP_READ_LEAD_TRIALS = 0.05
@@ -58,9 +60,12 @@ class RampSchedule:
         """
         write_seconds = self._write_durations[-1]
         is_slow = write_seconds + self.read_seconds > self.step_seconds / 2
-        # It exceeds two steps only if another write would delay the end by over one.
-        max_seconds = max(2 * self.step_seconds, 2 * write_seconds - self.step_seconds)
-        is_last = is_slow and remaining_seconds <= min(max_seconds, write_seconds + self.step_seconds)
+        max_seconds = write_seconds + self.step_seconds
+        trial_seconds = self._context.configuration.settings.trial_seconds
+        if write_seconds + self.read_seconds <= MAX_SPLIT_CALL_TRIALS * trial_seconds:
+            # The edge has time to spare for another write, unless that delays its end by over a step.
+            max_seconds = min(max_seconds, max(2 * self.step_seconds, 2 * write_seconds - self.step_seconds))
+        is_last = is_slow and remaining_seconds <= max_seconds
         return self._started_at + (remaining_seconds if is_last else self.step_seconds)
 
     def compute_step_seconds(self, is_continuing: bool) -> float:

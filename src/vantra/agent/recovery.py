@@ -133,7 +133,7 @@ class Recovery:
     def _poll_final_move(self) -> bool:
         """Return whether a closing agent has to wait for a move, which it does while its writes succeed."""
         context, configuration, move = self._context, self._context.configuration, self._actuator.move
-        if move is None or move.finished_at is not None:
+        if move is None or move.finished_at is not None or move.awaits_source:
             return False
         if move.written_values == move.target:  # Only a sample can still release the lease.
             sample_time = min(self.closed_at, move.written_at) + context.sample_wait_seconds
@@ -202,9 +202,12 @@ class Recovery:
                 and context.poll_deadline(self._cap_time)
             ):
                 self.blocks_trials = False
-                if self._targets and actuator.move.mismatch_count:
+                if self._targets and (actuator.move.mismatch_count or actuator.move.awaits_source):
                     actuator.start_move(self._targets.pop(), ignores_dwell=True)
                 actuator.move.yields_to_writer = True
+                actuator.move.expects_writer = context.has_controller or (
+                    self._has_tuner_resumed and not tuner.has_recorded_values(context)
+                )
             elif self._hold or self._has_foreign_push:
                 self.blocks_trials = True
             self._update_step_gate(actuator.move)

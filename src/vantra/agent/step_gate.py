@@ -24,7 +24,7 @@ class StepGate:
         self._first_sampled_at = -math.inf  # Likewise, at `_waiting_since`.
         self._written_at = -math.inf
         self._has_failed = False  # The last write.
-        self._is_open = False
+        self._is_open = False  # It stays open after a later failure, or each would stall the ramp again.
         self._waiting_since = math.inf
 
     @property
@@ -48,7 +48,6 @@ class StepGate:
             not has_succeeded,
             math.inf,
         )
-        self._is_open &= has_succeeded
 
     def check_step(self) -> bool:
         """Return whether a step may start from the known position."""

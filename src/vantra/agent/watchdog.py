@@ -172,7 +172,7 @@ class WatchdogMachine:
         if move := actuator.move:
             move.earliest_start = earliest_start
             if self._has_adopted_pause:
-                move.yields_to_writer = True
+                move.yields_to_writer = move.expects_writer = True
                 is_written = move.written_values == move.target and actuator.has_neutral_proof
                 if is_written and context.has_slow_readback:
                     move.earliest_start = math.inf  # A repetition would only overwrite the controller.

@@ -22,8 +22,6 @@ from vantra.files import write_atomically
 
 MIN_API_KEY_LENGTH = 16
 SHUTDOWN_TIMEOUT_SECONDS = 2.0
-# Of the agent's timeout for a read. The rest is for returning the other sources' values.
-SOURCE_TIMEOUT_FRACTION = 0.9
 
 
 class Sidecar:
@@ -50,7 +48,7 @@ class Sidecar:
             configuration.loop,
             configuration.endpoints,
             apply=self._apply,
-            read=self._read_channels,
+            read=self._channels.read_values,
             read_parameters=parameters.read_values if configuration.read_parameters else None,
             can_participate=lambda: not self._veto_path.exists(),
             pause_controller=bind_hook(configuration.pause_controller),
@@ -67,12 +65,6 @@ class Sidecar:
         )
         if configuration.apply:
             self.agent.validate_write = functools.partial(validate_values, configuration.apply)
-
-    async def _read_channels(self) -> dict[str, float | None]:
-        """A source that hangs must not make the agent drop the readings of the others."""
-        if len(self._configuration.channels) > 1 and self.agent.loop_configuration:
-            return await self._channels.read_values(SOURCE_TIMEOUT_FRACTION * self.agent.read_timeout_seconds)
-        return await self._channels.read_values()
 
     @contextlib.asynccontextmanager
     async def serve_api(self) -> AsyncIterator[str]:

@@ -45,19 +45,17 @@ class SourceReader:
         self._readers = {name: _create_reader(source) for name, source in sources.items()}
         self._errors: dict[str, str] = {}
 
-    async def read_values(self, timeout_seconds: float | None = None) -> dict[str, float | None]:
-        values = await asyncio.gather(*(self._read_source(name, timeout_seconds) for name in self._readers))
+    async def read_values(self) -> dict[str, float | None]:
+        values = await asyncio.gather(*map(self._read_source, self._readers))
         return dict(zip(self._readers, values, strict=True))
 
-    async def _read_source(self, name: str, timeout_seconds: float | None) -> float | None:
+    async def _read_source(self, name: str) -> float | None:
         try:
-            async with asyncio.timeout(timeout_seconds):
-                value = await self._readers[name]()
-        except (PlantError, ValueError, msgspec.DecodeError, TimeoutError) as error:
-            message = "no answer within the trial" if isinstance(error, TimeoutError) else str(error)
-            if self._errors.get(name) != message:
-                logger.warning("cannot read %r: %s", name, message)
-            self._errors[name] = message
+            value = await self._readers[name]()
+        except (PlantError, ValueError, msgspec.DecodeError) as error:
+            if self._errors.get(name) != str(error):
+                logger.warning("cannot read %r: %s", name, error)
+            self._errors[name] = str(error)
             return None
         self._errors.pop(name, None)
         return value
