@@ -264,7 +264,9 @@ def _collect_differences(
     variances = survey.estimate_hidden_variances(
         channel.model.survey, list(list_curves(channel)), channel.model.noise.unit
     )
-    measured = set[int]().union(*(x.list_measured_senders() for x in channel.model.segments))
+    # Only a cleared test can be left from an earlier sweep.
+    measured = set(channel.tests["sender"][channel.tests["cleared"] == 0].tolist())
+    measured.update(*(x.list_measured_senders() for x in channel.model.segments))
     quiet_marks = [
         _mark_quiet_readings(channel, x, unscreened | _list_untested_explorers(channel, x, measured))
         for x in fits
