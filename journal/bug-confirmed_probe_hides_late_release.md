@@ -18,7 +18,7 @@ A visible test whose pulses twice undo a fall during their washouts is measured 
 
 The last two rows [are not sized within their errors](bug-two_part_release_missized.md).
 
-**Cost.** Two loops with an immediate coupling hold for 1.8 loop-hours instead of 1.5. Three fleets of `generate_scenario.py --loops 60` held for 2% to 10% longer. A verdict stays provisional for a round more.
+**Cost.** Two loops with an immediate coupling hold for 1.8 loop-hours instead of 1.5. Three fleets of `generate_scenario.py --loops 60` held for 2% to 10% longer. A verdict stays provisional for a round more: under a cap of 240 trials, a sweep of one pair takes 150 trials longer.
 
 **What failed.** Discarding the looks of every masked probe, as for a known release, sized the other probe at +23.7 instead of -8 in 1 of 12 pairs.
 
