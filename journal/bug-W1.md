@@ -1,5 +1,7 @@
 # A delayed channel that never settles kept too large a noise unit
 
+Status: open
+
 **Found by** [simulations](raw-scale.md) with a delay of 20 s, a `min_effect` of 10 to 200, and every neighbour coupled. 4 of 100
 fleets cleared 9 large couplings.
 
@@ -20,5 +22,9 @@ Under a hold cap below 107 trials there is no washout, and the limit in `docs/er
 **What failed.** [The check of coincidences](irregular-responses.md), a scale with the decays removed, and a bound from the calmest
 readings. None had calm readings to work with: in four fleets, most channels kept a unit of 4 to 290 times the true one.
 
+**Tried under short caps, not applied.** The longest washout that the cap allows, with a settling time of 70% of the cap less 12 readings. Under caps of 40 and 60 trials,
+1 of 54 channels kept over twice its unit, against 4 of 54 on the same seeds; other fleets held between 26% less and 9% longer. It was not run against the other tests. [short-cap-settling.diff](short-cap-settling.diff) has it.
+
 **Test.** `test_delayed_channel_that_never_settles_has_its_true_noise_unit` in `tests/detection/test_washouts.py`.
 `test_every_slow_channel_among_strong_neighbors_has_its_true_noise_unit` in `tests/detection/test_slow_channel_units.py` shows the remainder.
+`test_slow_channel_has_its_true_noise_unit_under_a_short_cap` beside it is an expected failure.
