@@ -4,7 +4,7 @@ import csv
 import io
 import json
 import re
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
@@ -15,6 +15,8 @@ from tests.api.test_commands import run_command as run_command
 from tests.diagnosis.virtual_plant import Harness, build_diagnosed_snapshot
 from tests.web.browser import CHROMIUM_PATH, open_browser_page, open_route, start_session, submit_dialog
 from tests.web.seeded_map import apply_loops
+from vantra.cli.diagnoses import start_diagnosis
+from vantra.cli.errors import CommandError
 from vantra.store.interface import Put
 from vantra.store.memory import MemoryStore
 
@@ -46,10 +48,11 @@ async def test_commands_show_and_export_the_result(run_command):
     assert re.search(r"limits sustained for: 1\d{3} s", text)
 
 
-async def test_diagnosis_that_leaves_the_earlier_result_fails(run_command, monkeypatch):
+async def test_diagnosis_that_leaves_the_earlier_result_fails(server, monkeypatch):
     monkeypatch.setattr("vantra.cli.diagnoses.report_start", AsyncMock())  # As if it had ended.
-    output = await run_command("diagnose", "sender", "--yes", "--wait", expected_code=1)
-    assert "gave no complete result for loop 'sender'" in output
+    session = Mock(client=server.operator, is_json=True)
+    with pytest.raises(CommandError, match="gave no complete result for loop 'sender'"):
+        await start_diagnosis(session, "sender", is_confirmed=True, wait=True)
 
 
 async def replace_record(server, **fields):
