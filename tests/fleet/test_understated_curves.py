@@ -228,6 +228,19 @@ def test_slightly_smaller_gain_during_the_diagnosis_leaves_a_safe_limit_complete
         assert 60 * compute_shape(limit.high) < 2.5
 
 
+def test_gain_that_varies_by_a_twentieth_leaves_the_limit_of_a_dead_zone_current(plant):
+    plant.effects["first"] = lambda load: 300 * max(load - 0.4, 0)
+
+    @plant.run_script
+    async def run_test():
+        await plant.run_sweep()
+        await plant.run_diagnosis()
+        plant.effects["first"] = lambda load: 318 * max(load - 0.4, 0)
+        await plant.run_sweep()
+        limit = await plant.get_limit()
+        assert (limit.is_complete, limit.is_outdated) == (True, False)
+
+
 def test_small_interaction_leaves_the_limits_complete(plant):
     plant.loops["sender"]["parameters"]["fan"] = build_parameter()
     plant.effects["first"] = lambda load: max(load - 0.5, 0) * (120 + 18 * max(plant.values.get("fan", 0), 0))

@@ -20,6 +20,8 @@ from vantra.protocol.verdicts import Effect, UndecidedReason, Verdict
 
 # Of a push's distance from neutral. A diagnosis rounds its pushes to levels.
 PUSH_TOLERANCE_FRACTION = 0.02
+# An actuator's reach varies between pushes. A guardrail reduces an amplitude by at least 1/16.
+MAX_AMPLITUDE_VARIATION = 0.06
 MAX_TOLERANCES = max(EXCEEDANCE_PROBABILITIES)  # Of the harm within a limit.
 # Of a curve's rise beyond a limit, in the outer half. A line has twice that, and a curve that saturates less.
 MIN_RISE_FRACTION = 0.25
@@ -65,7 +67,7 @@ def has_lower_amplitude(diagnosis: DiagnosisRecord, verdict: Verdict) -> bool:
             for end, extreme in ends
             if limit.neutral not in (end, extreme)
         )
-    return verdict.amplitude < min(amplitudes) - PUSH_TOLERANCE_FRACTION
+    return verdict.amplitude < min(amplitudes) - MAX_AMPLITUDE_VARIATION
 
 
 def mark_understated_receivers(topology: Topology, diagnosis: DiagnosisRecord) -> DiagnosisRecord:
