@@ -4,7 +4,9 @@
 
 **Cause.** A violation halves its own push, and only a later verdict could lift that. Below 1/16, none follows.
 
-**Fix.** If only such small pushes have violated a guardrail, the pair's earlier clearance lifts the reduction at the next full sweep, with the usual wait after a recurrence.
+**Fix.** If only such small pushes have violated a guardrail, the pair's earlier clearance resumes the sender at 1/16 in the next full sweep, with the usual wait after a recurrence. That sweep's verdict can then lift the reduction.
+
+**What failed.** [Lifting it by the earlier clearance alone](bug-old_clearance_restores_violating_push.md).
 
 **Not built.** Halving the sender's amplitude instead of the push. A push that does cause the violation would then be repeated four more times.
 

@@ -11,6 +11,7 @@ from tests.coordinator.sweep_records import build_state, build_verdict
 from tests.coordinator.test_guardrails import MONITOR, TRIAL_SECONDS, start_pushes
 from vantra.coordinator.sweeps.rounds import SweepRounds
 from vantra.fleet import model
+from vantra.planning.sweeps.rules import MIN_AMPLITUDE
 from vantra.protocol.messages import GuardrailHeartbeat, GuardrailViolation
 from vantra.protocol.records import VoidReason
 from vantra.protocol.verdicts import ChannelBound, Effect
@@ -79,7 +80,7 @@ async def test_violation_at_an_uncoupled_loop_is_forgotten_unless_it_recurs(clus
 
 @pytest.mark.parametrize(
     ("amplitudes", "effect", "expected"),
-    [([0.06], 0.0, {}), ([0.06], 5.0, {"b": 0.03}), ([0.5], 0.0, {"b": 0.25}), ([1, 0.06], 0.0, {"b": 0.03})],
+    [([0.06], 0.0, MIN_AMPLITUDE), ([0.06], 5.0, 0.03), ([0.5], 0.0, 0.25), ([1, 0.06], 0.0, 0.03)],
 )
 @run_on_cluster
 async def test_earlier_clearance_lifts_only_a_stop_by_a_small_push(cluster, amplitudes, effect, expected):
@@ -89,7 +90,27 @@ async def test_earlier_clearance_lifts_only_a_stop_by_a_small_push(cluster, ampl
     await asyncio.sleep(1)
     for amplitude in amplitudes:
         await node.amplitudes.record_violation(node.fleets.topology.loops["b"], amplitude, "c")
-    assert await read_next_sweep_amplitudes(node) == expected
+    assert await read_next_sweep_amplitudes(node) == {"b": expected}
+
+
+@pytest.mark.parametrize("amplitude", [0.02, 0.06, 0.1])
+@pytest.mark.parametrize("is_recurring", [False, True])
+@run_on_cluster
+async def test_resumed_sender_needs_a_new_clearance_for_full_amplitude(cluster, amplitude, is_recurring):
+    await cluster.start_fleet()
+    node = cluster.nodes[0]
+    sender = node.fleets.topology.loops["b"]
+    await save_verdict(node, "c", 0.0)
+    await asyncio.sleep(1)
+    await node.amplitudes.record_violation(sender, amplitude, "c")
+    for _ in range(2):
+        assert await read_next_sweep_amplitudes(node) == {"b": MIN_AMPLITUDE}
+    if is_recurring:
+        await node.amplitudes.record_violation(sender, MIN_AMPLITUDE, "c")
+        assert await read_next_sweep_amplitudes(node) == {"b": amplitude / 2}
+    else:
+        await save_verdict(node, "c", 0.0)
+        assert await read_next_sweep_amplitudes(node) == {}
 
 
 @run_on_cluster

@@ -44,7 +44,7 @@ class Violation(msgspec.Struct, frozen=True):
     reporter: str | None = None  # The loop with the guardrail, if known.
     has_outside_cause: bool = False  # Its limit was also violated when no push could act on it.
     other_suspects: tuple[str, ...] = ()  # The senders whose pushes could also act on it then.
-    raised_amplitude: float = 0.0  # If set, later verdicts have shown that this one keeps the limit.
+    raised_amplitude: float = 0.0  # If set, verdicts have shown that this one keeps the limit.
     base_amplitude: float = 0.0  # If set, `amplitude` was raised from this one, which a sweep had measured.
 
     def compute_reduced_amplitude(self) -> float:
@@ -254,14 +254,16 @@ class Amplitudes(Observable[[str]]):
                 continue
             is_due, is_new_attempt, violations = self._clock.get_time() >= due_at, False, []
             for x in record.violations:
-                amplitude = 0.0
+                amplitude, is_resumed = 0.0, False
                 if await self._is_explained(record, x):
                     amplitude = x.amplitude if is_due or not await self._has_reduced_suspect(x) else 0.0
                 elif not only_explained and (is_due or x.raised_amplitude):
                     amplitude = await self._compute_safe_amplitude(topology, record, x)
+                    if is_resumed := not amplitude and await self._can_resume(record, x):
+                        amplitude = MIN_AMPLITUDE
                 is_raised = amplitude > x.compute_max_amplitude()
                 is_new_attempt |= is_raised and is_due and not x.raised_amplitude
-                if amplitude < x.amplitude:
+                if is_resumed or amplitude < x.amplitude:
                     violations.append(replace(x, raised_amplitude=amplitude) if is_raised else x)
             if tuple(violations) != record.violations:
                 record = replace(record, restore_count=record.restore_count + is_new_attempt)
@@ -309,15 +311,25 @@ class Amplitudes(Observable[[str]]):
         sender, reporter = topology.loops[record.loop], topology.loops.get(violation.reporter or "")
         if reporter is None:
             return 0.0
-        # After a violation at a small push of a diagnosis, no sweep pushes the sender for a new verdict.
-        is_stopped = all(x.compute_reduced_amplitude() < MIN_AMPLITUDE for x in record.violations)
         amplitudes = (
             compute_safe_amplitude(verdict, sender, reporter, violation.amplitude)
             for verdict in await self._load_verdicts(reporter.id)
-            if verdict.sender == sender.id
-            and (verdict.decided_at >= record.reduced_at or (is_stopped and _is_wide_clearance(verdict)))
+            if verdict.sender == sender.id and verdict.decided_at >= record.reduced_at
         )
         return max(amplitudes, default=0.0)
+
+    async def _can_resume(self, record: ReducedAmplitude, violation: Violation) -> bool:
+        """Return whether only small pushes have stopped the sender, and the reporter has cleared it before.
+
+        No sweep pushes a stopped sender for a new verdict. The plant may have changed since the clearance,
+        so it permits only `MIN_AMPLITUDE`.
+        """
+        if not violation.reporter or any(
+            x.compute_reduced_amplitude() >= MIN_AMPLITUDE for x in record.violations
+        ):
+            return False
+        verdicts = await self._load_verdicts(violation.reporter)
+        return any(x.sender == record.loop and _is_wide_clearance(x) for x in verdicts)
 
     async def _is_explained(self, record: ReducedAmplitude, violation: Violation) -> bool:
         """Return whether the sender does not affect the reporter, and another suspect is it or does."""
