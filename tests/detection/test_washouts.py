@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from tests.detection.response_plant import Response, ResponsePlant, ResponseSweep, find_effect
 from tests.detection.sweeps import StrictSweep, build_coupling, build_scenario
+from vantra.detection.evidence import decode_evidence
 from vantra.detection.receiver import summarize_channels
 from vantra.experiment.demand import decode_payload, encode_payload
 from vantra.fleet.model import Parameter, Settings
@@ -163,11 +164,15 @@ def test_pairs_are_cleared_if_the_planner_leaves_no_room_for_a_washout():
     assert [x.coupled for x in EarlierPlannerSweep("abc", [], 0).run_rounds(20).values()] == [False] * 6
 
 
-def test_delayed_channel_that_never_settles_has_its_true_noise_unit():
+@pytest.mark.parametrize("seed", [0, 1, 5])
+def test_delayed_channel_that_never_settles_has_its_true_noise_unit(seed):
     model = ChannelModel(1, own_gain=300, time_constant_seconds=30, delay_seconds=20)
-    rng, pairs = random.Random(0), itertools.permutations("abcd", 2)
+    rng, pairs = random.Random(seed), itertools.permutations("abcd", 2)
     couplings = [build_coupling(x, rng.choice((-800, 800)) * 25 ** rng.random()) for x in pairs]
-    sweep = StrictSweep(build_scenario("abcd", couplings, model=model, settings=Settings(min_effect=200)), 0)
+    sweep = StrictSweep(
+        build_scenario("abcd", couplings, model=model, settings=Settings(min_effect=200)), seed
+    )
     sweep.run_rounds()
     summaries = [summarize_channels(sweep.states[x.id], x, Settings()) for x in sweep.topology.loops.values()]
     assert max(x["load"].noise_unit for x in summaries) < 2
+    assert not any(decode_evidence(x).channels[0].sensor.gain_change_count for x in sweep.states.values())

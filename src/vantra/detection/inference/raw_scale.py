@@ -7,6 +7,7 @@ import math
 from typing import NamedTuple
 
 import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
 from vantra.detection.channel import ChannelState
@@ -211,6 +212,21 @@ def _find_scale_change(sizes: FloatArray) -> int:
     return int(counts[(sums**2 / counts / (len(sizes) - counts)).argmax()])
 
 
+def _has_equal_responses(calm_levels: FloatArray, noisy_levels: FloatArray) -> bool:
+    """Return whether responses that the calm readings show too explain the magnitudes of the noisy ones.
+
+    Around a level near 0, a train raises the changes and the level alike. A gain also raises the peaks.
+    """
+    calm_peak, noisy_peak = (np.sort(x)[-3] for x in (calm_levels, noisy_levels))  # Without two glitches.
+    return bool(compute_median(noisy_levels) <= calm_peak and noisy_peak < MIN_GAIN_RATIO / 2 * calm_peak)
+
+
+def _has_calm_interval(calm_changes: FloatArray, noisy_changes: FloatArray) -> bool:
+    """Return whether the noisy changes settle to the scale of the calm ones. A gain raises all of them."""
+    windows = sliding_window_view(noisy_changes, min(2 * MIN_GAIN_CHANGE_COUNT, len(noisy_changes)))
+    return bool(np.median(windows, axis=1).min() < MAX_SCALE_RATIO * compute_median(calm_changes))
+
+
 def has_gain_changed(channel: ChannelState, newest_fit: SegmentFit | None) -> bool:
     """Return whether the noise and the level have changed by one large factor, as after a change of unit.
 
@@ -236,6 +252,9 @@ def has_gain_changed(channel: ChannelState, newest_fit: SegmentFit | None) -> bo
     # A transient that decays to a level near 0 shrinks both too, but it does not reverse its direction.
     signs = np.sign(changes[:index] if noise_change < 0 else changes[index:])
     if np.mean(signs[1:] != signs[:-1]) < 2 * MIN_REVERSAL_FRACTION:
+        return False
+    calm, noisy = np.hsplit(table, [index])[:: 1 if noise_change > 0 else -1]
+    if _has_equal_responses(calm[1], noisy[1]) or _has_calm_interval(calm[0], noisy[0]):
         return False
     if noise_change > 0 and newest_fit:
         residual_change = compute_median(np.abs(np.diff(newest_fit.residuals))) * newest_fit.design.scale
