@@ -22,6 +22,7 @@ Runs with a move back toward the push, of 200 in virtual time, with scrapes ever
 **Cost.** If the tuner writes nothing, the push ends 141 s after the outage in the median and 309 s at most, instead of 80 and 93 s. So the gate is off behind a fence, and when an adopted hold could miss its cap.
 
 **Regression.** At first each failed step closed the gate again, so an actuator that rejects every third write stalled the ramp (rejected_steps_stall_gated_ramp). The gate stays open for the rest of the move.
+And with a new sample in each trial, each comparison delayed the repetition of a contradicted return, without end (frequent_samples_stop_repetition). The write follows the comparison at once; `tests/agent/test_resumed_writers.py` shows it.
 
 **Still open.** A write between a sample and the step that follows it: the first after an outage, or a manual one during a push. The agent has the same inputs with and without that write. Without it, the slew limit
 permits only a value within one step of the push. With it, that value repeats the push. No value satisfies both, and waiting for another sample only moves the interval.

@@ -19,7 +19,7 @@ from tests.agent.harness import (
     use_virtual_time,
 )
 from tests.agent.test_restores import run_idle_trials
-from tests.agent.test_scraped_readback import start_round
+from tests.agent.test_scraped_readback import ScrapedEquipment, start_round
 from tests.agent.test_write_journal import RATE
 from vantra import DatedReading
 from vantra.protocol.messages import CancelRound, ReleaseLease
@@ -156,3 +156,15 @@ async def test_readback_that_is_always_late_proves_neutral(scrape_seconds):
     harness.service.send_message(CancelRound(1))
     await run_idle_trials(harness.agent, FAULT_TIME + delay_seconds + scrape_seconds + 3 * TRIAL_SECONDS)
     assert harness.service.list_messages(ReleaseLease)
+
+
+@pytest.mark.parametrize("scrape_seconds", [7, 15, 60])
+@use_virtual_time
+async def test_return_is_repeated_while_each_new_sample_contradicts_it(scrape_seconds):
+    plant = ScrapedEquipment(scrape_seconds)
+    harness = await start_round(plant, create_ramping_loop(RATE))
+    await sleep_until(FAULT_TIME)
+    plant.ignores_write = lambda: get_time() < RECOVERY_TIME
+    harness.service.send_message(CancelRound(1))
+    await run_idle_trials(harness.agent, RECOVERY_TIME + 400)
+    assert plant.value == TUNED and harness.service.list_messages(ReleaseLease)

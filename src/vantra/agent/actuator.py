@@ -583,6 +583,7 @@ class Actuator:
             is_written = move is self.move and (move.follows_tuner or move.written_values == move.target)
             move.awaits_source = is_written and not (is_available or self._unresolved_writes)
             move.seen_sample_time = call.measured_at if is_complete else move.seen_sample_time
+        precedes_write = self._read_purpose is _ReadPurpose.POSITION
         if is_complete and self._is_awaited_sample(move, call):
             self._read_purpose = _ReadPurpose.VERIFICATION
         if move is not self.move:
@@ -595,6 +596,8 @@ class Actuator:
             self._position_read_at = read_at if is_complete else -math.inf
             move.compared_sample_time = call.measured_at
             self._verify_move(move, call.result)
+            if precedes_write:  # A delay would let the position expire, and each new sample would repeat it.
+                self._next_call_time = -math.inf
             if is_complete and move.finished_at is None:
                 self._plan_recheck(move, call.result, read_at - call.started_at)
         elif self._read_purpose is _ReadPurpose.RECHECK:
