@@ -4,6 +4,7 @@ Status: open.
 
 **Found by** fault schedule 4100438, the only failure among 617 from seed 4100000 at 64285497. A loop without a watchdog died in a hold, and lost its state directory.
 Its replacement started after the cap. It resumed after its `min_dwell_seconds` of 60, where the checker allows two trials.
+The campaign for separate machines showed it too (seed 8841, dc990491): a hold lasted 1,814 s, with a cap of 1,800.
 
 **Cause.** The service names an open lease of another process, so the replacement writes once to end that push. It knows neither the age of the hold nor the time of the last write,
 and counts the dwell time from its own start.
