@@ -10,6 +10,6 @@ When the source is back, it writes and confirms the return.
 **Cost.** An actuator that silently ignored that write gets no repetition during the outage. The lease stays unreleased throughout, as before.
 
 **Regressions,** found by an independent test of the fix, and fixed: `close()` waited for the hold cap (readback_outage_blocks_close); a source that is always over 20 trials late gave no proof (delayed_readback_never_proves_neutral);
-and a restarted agent stopped writing at neutral, before its restore (restart_in_readback_outage_stays_neutral).
+and a restarted agent stopped writing at neutral, before its restore (restart_in_readback_outage_stays_neutral, slow_read_failure_leaves_neutral).
 
 **Tests.** Those on the read-back in `tests/agent/test_resumed_writers.py`.

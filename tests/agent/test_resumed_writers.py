@@ -131,10 +131,12 @@ async def test_close_does_not_wait_for_an_unavailable_readback():
         await harness.agent.close()
 
 
+@pytest.mark.parametrize("read_seconds", [0, 3, 4, 5, 6])
 @pytest.mark.parametrize("idle_seconds", [0, 20, 120])
 @use_virtual_time
-async def test_replacement_restores_in_an_outage_of_the_readback(idle_seconds):
+async def test_replacement_restores_in_an_outage_of_the_readback(idle_seconds, read_seconds):
     harness = await start_readback_outage()
+    harness.plant.read_seconds = read_seconds
     harness.agent.terminate()
     await harness.start_agent(read_parameters=harness.plant.read_parameters, max_apply_seconds=5)
     await asyncio.sleep(idle_seconds)

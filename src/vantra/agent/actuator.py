@@ -85,6 +85,7 @@ class Move:
             self.earlier_targets.append(self.target)
             self.earlier_written_at = min(self.earlier_written_at, self.written_at)
             self.target, self.written_at = target, math.inf
+            self.awaits_source &= self.follows_tuner  # Otherwise nobody has written `target`.
 
 
 class _ReadPurpose(Enum):
