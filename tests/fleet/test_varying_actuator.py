@@ -27,15 +27,12 @@ def test_slightly_longer_push_of_the_diagnosis_leaves_the_limit_complete(plant):
 
 
 @pytest.mark.parametrize(
-    "later_min_load",
-    [
-        -0.96,
-        pytest.param(
-            -0.95, marks=pytest.mark.xfail(strict=True, reason="varying_actuator_keeps_limit_incomplete")
-        ),
-    ],
+    ("later_min_load", "is_provisional", "expected_amplitude"),
+    [(-0.96, False, 0.96), (-0.95, False, 0.95), (-0.89, True, 0.96)],
 )
-def test_slightly_shorter_push_after_a_confirmation_completes_the_verdict(plant, later_min_load):
+def test_only_a_much_shorter_push_after_a_confirmation_leaves_the_verdict_provisional(
+    plant, later_min_load, is_provisional, expected_amplitude
+):
     plant.add_slow_channel("first")
 
     @plant.run_script
@@ -46,4 +43,7 @@ def test_slightly_shorter_push_after_a_confirmation_completes_the_verdict(plant,
         assert verdict.is_provisional
         plant.min_load = later_min_load
         await plant.finish_sweep(sweep)
-        assert not (await plant.get_pair("first")).verdict.is_provisional
+        verdict = (await plant.get_pair("first")).verdict
+        assert (verdict.is_provisional, verdict.amplitude) == (is_provisional, expected_amplitude)
+        assert [x["load"] for x in verdict.covered_pushes] == pytest.approx([1, -expected_amplitude])
+        assert verdict.effect == pytest.approx(42, abs=2)

@@ -160,8 +160,12 @@ class _HoldAnalyzer:
         for push in self.pushes:
             sender = self.ledger.sender_indexes.get(push.sender)
             if sender is not None and isinstance(push, CompletedPush):
-                pair = self.ledger.pairs[sender]
-                if pair.is_confirmed and push.experiment.amplitude < pair.amplitude:
+                pair, amplitude = self.ledger.pairs[sender], push.experiment.amplitude
+                if (
+                    pair.is_confirmed
+                    and amplitude < pair.amplitude
+                    and not self.decisions.is_amplitude_variation(sender, amplitude)
+                ):
                     self.decisions.abandon_pair(sender, UndecidedReason.GUARDRAIL)
 
     def _void_interrupted_experiments(self) -> None:
@@ -266,7 +270,9 @@ class _HoldAnalyzer:
             if not is_valid:
                 continue
             record_amplitudes(pair, ledger.topology.loops[pair.sender], push, probe)
-            if push.experiment.amplitude < pair.amplitude:
+            if self.decisions.is_amplitude_variation(sender, push.experiment.amplitude):
+                pair.amplitude = min(pair.amplitude, push.experiment.amplitude)
+            elif push.experiment.amplitude < pair.amplitude:
                 # A response need not be linear, so estimates at a larger amplitude no longer apply.
                 for other in ledger.channels:
                     other.reset_tests(

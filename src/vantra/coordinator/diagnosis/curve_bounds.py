@@ -16,12 +16,10 @@ from vantra.diagnosis.cases import compute_harm
 from vantra.diagnosis.limits import EXCEEDANCE_PROBABILITIES, MIN_EXCESS_FRACTION
 from vantra.fleet.topology import Topology
 from vantra.protocol.diagnoses import UNDECIDED_REASON, ChannelDiagnosis, DiagnosisRecord
-from vantra.protocol.verdicts import Effect, UndecidedReason, Verdict
+from vantra.protocol.verdicts import MAX_AMPLITUDE_VARIATION, Effect, UndecidedReason, Verdict
 
 # Of a push's distance from neutral. A diagnosis rounds its pushes to levels.
 PUSH_TOLERANCE_FRACTION = 0.02
-# An actuator's reach varies between pushes. A guardrail reduces an amplitude by at least 1/16.
-MAX_AMPLITUDE_VARIATION = 0.06
 MAX_TOLERANCES = max(EXCEEDANCE_PROBABILITIES)  # Of the harm within a limit.
 # Of a curve's rise beyond a limit, in the outer half. A line has twice that, and a curve that saturates less.
 MIN_RISE_FRACTION = 0.25
