@@ -28,6 +28,7 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 | --- | --- |
 | [costly_carried_pairs_finish_last](bug-costly_carried_pairs_finish_last.md) | A sweep decides cheap pairs before the costly ones that it continues |
 | [delayed_first_timeouts_cleared](bug-delayed_first_timeouts_cleared.md) | Timeouts that appear long after a push are cleared on a channel that has shown none |
+| [hung_source_drops_all_channels](bug-hung_source_drops_all_channels.md) | A source that hangs makes all of a sidecar's channels missing |
 | [K1](bug-K1.md) | On overloaded cores, failover, guardrails and stops exceed their time limits |
 | [K2](bug-K2.md) | Many agents on one paused node need over 5 s for new sessions |
 | [K5](bug-K5.md) | A second writer at an edge went unnoticed |
@@ -40,17 +41,21 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 | [N5](bug-N5.md) | Slow, noisy channels and crowded fleets leave pairs open after a week |
 | [N6](bug-N6.md) | Pairs end as `held_fraction` or `unknown_lag` |
 | [N7](bug-N7.md) | Some kinds of sensor leave pairs without a verdict |
+| [rejected_step_causes_jump](bug-rejected_step_causes_jump.md) | With a scraped read-back, a rejected step of a ramp back is followed by a direct write |
 | [release_beyond_washout_cleared](bug-release_beyond_washout_cleared.md) | A response that outlasts a washout, and that the sender's trials keep on, is cleared |
 | [removed_host_serves_external_etcd](bug-removed_host_serves_external_etcd.md) | With an existing etcd, a replaced host served under its successor's name |
 | [replaced_key_is_accepted_again](bug-replaced_key_is_accepted_again.md) | A replaced signing key is accepted again on a node with current data |
 | [replacement_waits_a_dwell_time_past_the_cap](bug-replacement_waits_a_dwell_time_past_the_cap.md) | A replacement without its state waits for a dwell time, although the cap has passed |
 | [scraped_readback_delays_resume_after_stop](bug-scraped_readback_delays_resume_after_stop.md) | With a scraped read-back, trials resumed late after a stop |
+| [small_gain_change_restarts_removed_alert](bug-small_gain_change_restarts_removed_alert.md) | A small rise of the gain outdated a safe limit and restarted its alert |
 | [small_late_release_cleared](bug-small_late_release_cleared.md) | A late release below 10 noise units was cleared with a bound below its size |
+| [spikes_collapse_complete_limit](bug-spikes_collapse_complete_limit.md) | Unrelated spikes shrink a complete range to almost nothing |
 | [stale_sample_overrides_unrecorded_write](bug-stale_sample_overrides_unrecorded_write.md) | A ramp back from a scraped sample can move a loop toward the push, over a write that nobody recorded |
 | [two_part_release_missized](bug-two_part_release_missized.md) | A push with an immediate part and a late release is sized beyond its error |
 | [unchecked_damage_is_copied](bug-unchecked_damage_is_copied.md) | A flipped bit without a checksum can spread from etcd's leader |
 | [unconnected_duplicate_clears_coupling](bug-unconnected_duplicate_clears_coupling.md) | An unconnected duplicate process made a strong coupling uncoupled |
 | [veto_blocks_slow_channel](bug-veto_blocks_slow_channel.md) | A periodic veto leaves the pairs of a slow channel undecided |
+| [W1](bug-W1.md) | A delayed channel that never settles kept too large a noise unit |
 | [W4](bug-W4.md) | A response with a slow part is sized beyond its errors |
 | [W5](bug-W5.md) | A large coupling that is active in only some experiments can be cleared |
 | [W9](bug-W9.md) | A response that needs a longer push than screening uses is cleared |
@@ -171,7 +176,6 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 | [hold_parameters_restore_exceeds_cap](bug-hold_parameters_restore_exceeds_cap.md) | With hold parameters and a slew limit, the cap cut off the restore |
 | [hold_parameters_void_every_ramp](bug-hold_parameters_void_every_ramp.md) | Hold parameters with a slew limit voided every push to the farther extreme |
 | [huge_code_inflates_min_scale](bug-huge_code_inflates_min_scale.md) | One hold of a huge error code cleared real couplings |
-| [hung_source_drops_all_channels](bug-hung_source_drops_all_channels.md) | A source that hung made all of a sidecar's channels missing |
 | [hung_write_repeats_late](bug-hung_write_repeats_late.md) | A hung write was repeated with exponential backoff |
 | [hung_writes_disable_apply](bug-hung_writes_disable_apply.md) | After 8 hung calls, the agent never called `apply` again |
 | [imprecise_own_shape_missizes](bug-imprecise_own_shape_missizes.md) | Effects on a channel with a rejected or inverse step could be 30% too large |
@@ -230,6 +234,7 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 | [numpy_timestamp_disconnects_agent](bug-numpy_timestamp_disconnects_agent.md) | A numpy timestamp in a `DatedReading` disconnected the agent for good |
 | [offline_backup_ignores_node_cache](bug-offline_backup_ignores_node_cache.md) | `vantra backup --offline` did not find the node's etcd |
 | [offline_helped_receiver_loses_limit](bug-offline_helped_receiver_loses_limit.md) | A helped receiver that was offline lost its protection |
+| [old_clearance_restores_violating_push](bug-old_clearance_restores_violating_push.md) | An earlier clearance restored the full push of a sender that violated a guardrail at 6% |
 | [old_node_drops_provisional_flag](bug-old_node_drops_provisional_flag.md) | An old node turned a provisional verdict into a final one with the same version |
 | [old_removed_host_adds_voters](bug-old_removed_host_adds_voters.md) | A removed host that ran 0.3.0 added voters |
 | [old_sample_prolongs_later_holds](bug-old_sample_prolongs_later_holds.md) | One outage of a scraped read-back prolonged every later hold |
@@ -407,6 +412,7 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 | [T2](bug-T2.md) | Some tests depended on real time |
 | [terminated_backup_leaves_file](bug-terminated_backup_leaves_file.md) | A terminated backup left a file that was never deleted |
 | [tolerance_rejects_channel_with_colon](bug-tolerance_rejects_channel_with_colon.md) | `--tolerance` refused a channel with a colon |
+| [train_passes_for_gain_change](bug-train_passes_for_gain_change.md) | A train on a channel around 0 passed for a change of the sensor's gain |
 | [trials_beyond_neutral_count_as_harmless](bug-trials_beyond_neutral_count_as_harmless.md) | Trials beyond a `neutral` that equals an extreme counted as harmless |
 | [U1](bug-U1.md) | "Retest N pairs" retested other pairs than it showed |
 | [U3](bug-U3.md) | "Diagnose pair" silently replaced a tolerance |
@@ -442,11 +448,11 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 | [upgraded_diagnosis_stays_outdated](bug-upgraded_diagnosis_stays_outdated.md) | A coupling of 7e6012e never resolved after its channel got a new unit |
 | [variance_coupling_cleared_in_small_fleet](bug-variance_coupling_cleared_in_small_fleet.md) | A rise of the variance between two loops was mostly cleared |
 | [variance_harm_hidden_by_mean](bug-variance_harm_hidden_by_mean.md) | A harm of the variance was dropped, and the pair read as helpful |
+| [varying_actuator_keeps_limit_incomplete](bug-varying_actuator_keeps_limit_incomplete.md) | An actuator whose reach varies kept a limit incomplete |
 | [veto_ignored_while_waiting_for_dwell](bug-veto_ignored_while_waiting_for_dwell.md) | `can_participate` was not called while a push waited for its dwell time |
 | [veto_retries_extend_wait](bug-veto_retries_extend_wait.md) | Retried rounds extended the wait for a vetoing loop to 40 hours |
 | [veto_wait_exceeds_day](bug-veto_wait_exceeds_day.md) | With long trials, a sweep waited up to 83 hours for a vetoing loop |
 | [vetoed_washout_blocks_clearance](bug-vetoed_washout_blocks_clearance.md) | An owner's periodic veto delayed the clearance of uncoupled pairs |
-| [W1](bug-W1.md) | A delayed channel that never settles kept too large a noise unit |
 | [W2](bug-W2.md) | One recorded series missed 27% of its couplings |
 | [W3](bug-W3.md) | Limits were too often unsafe beside a small or reversed slow part |
 | [W6](bug-W6.md) | Whether a train's error codes were dropped depended on its draw |

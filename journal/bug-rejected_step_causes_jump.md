@@ -6,6 +6,8 @@ Status: open
 
 **Cause.** Any failed write makes the position unknown. If the last sample predates the last successful step, the return does not wait for another. Release 7e6012e kept the limit, but advanced one step a scrape.
 
-**Not attempted.** Without a fence, the ramp could continue from its last successful step. But a watchdog may have taken over during the retry's delay, and a ramp from there would move toward the push again.
+**Tried.** Continuing from the last successful step, unless a watchdog may have written since. After an outage that is usually possible, so the test still failed.
+Without that condition, a ramp would undo a watchdog's write toward the push. Waiting for a sample of the step passes the test, but each rejection then costs a scrape,
+and `test_rejected_steps_do_not_make_the_ramp_wait_for_further_samples` fails because the loop stays away from its target. The direct write goes toward the safe value, so it stays.
 
 **Test.** `test_ramp_back_keeps_the_slew_limit_after_a_rejected_step` in `tests/agent/test_unrecorded_writes.py`, expected to fail.
