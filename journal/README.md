@@ -46,6 +46,7 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 | [removed_host_serves_external_etcd](bug-removed_host_serves_external_etcd.md) | With an existing etcd, a replaced host served under its successor's name |
 | [replaced_key_is_accepted_again](bug-replaced_key_is_accepted_again.md) | A replaced signing key is accepted again on a node with current data |
 | [replacement_waits_a_dwell_time_past_the_cap](bug-replacement_waits_a_dwell_time_past_the_cap.md) | A replacement without its state waits for a dwell time, although the cap has passed |
+| [restarted_agent_fights_controller](bug-restarted_agent_fights_controller.md) | After a restart in an outage of the actuator, a ramp back still fights the resumed controller |
 | [scraped_readback_delays_resume_after_stop](bug-scraped_readback_delays_resume_after_stop.md) | With a scraped read-back, trials resumed late after a stop |
 | [small_gain_change_restarts_removed_alert](bug-small_gain_change_restarts_removed_alert.md) | A small rise of the gain outdated a safe limit and restarted its alert |
 | [small_late_release_cleared](bug-small_late_release_cleared.md) | A late release below 10 noise units was cleared with a bound below its size |

@@ -59,6 +59,36 @@ async def test_ramp_yields_to_a_controller_that_keeps_another_value(demand, has_
     assert plant.value == demand and harness.service.list_messages(ReleaseLease)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="restarted_agent_fights_controller")
+@use_virtual_time
+async def test_restarted_agent_yields_to_a_controller_after_an_outage():
+    async def run_controller():
+        await sleep_until(RECOVERY_TIME)
+        while True:
+            if not pauses:
+                plant.set_value(NEUTRAL + 2)
+            await asyncio.sleep(0.97 * TRIAL_SECONDS)
+
+    async def apply(actuation):
+        await plant.apply(actuation)
+        write_times.append(get_time())
+
+    plant, pauses, write_times = Equipment(), [], []
+    options = {"pause_controller": lambda: pauses.append(True), "resume_controller": pauses.clear}
+    harness = await start_round(plant, create_ramping_loop(RATE), apply=apply, **options)
+    harness.tasks = [
+        asyncio.create_task(x) for x in (run_controller(), harness.agent.create_watchdog().run())
+    ]
+    await sleep_until(FAULT_TIME)
+    plant.rejects_write = lambda: get_time() < RECOVERY_TIME
+    harness.agent.terminate()
+    await asyncio.sleep(30)
+    await harness.start_agent(apply=apply, read_parameters=plant.read_parameters, **options)
+    await sleep_until(RECOVERY_TIME + 600)
+    assert write_times[-1] < RECOVERY_TIME + 300
+    assert plant.value == NEUTRAL + 2 and harness.service.list_messages(ReleaseLease)
+
+
 @use_virtual_time
 async def test_ramp_does_not_yield_to_a_lagging_actuator():
     plant = Equipment()
