@@ -347,6 +347,7 @@ A further run on one machine at c69db13 sent four emergency stops while 368 to 3
 | Separate machines in namespaces, 120 loops, seed 8841, 7 cores | ef3978a0 | Failed: see below. |
 | 400 loops of `generate_scenario.py --seed 9101` | 397f88e2 | 3,988 held loop-hours in 39 hours, against 2,030 in 23 at 7e6012e. |
 | 617 schedules from seed 4100000 | 64285497 | 4100438 failed: [a replacement waited for its dwell time](bug-replacement_waits_a_dwell_time_past_the_cap.md). The batch was stopped, with 7 unfinished. |
+| 155 from 4200000, `--readback` | 55326dea | None failed. The batch was stopped, with 4 unfinished. |
 | Separate machines again, seed 8841, 8 cores | dc990491 | All 22 faults kept their slots. One hold exceeded its cap, for that same cause; every other check passed. |
 | An independent checker of requests, 8 minutes of faults, seed 4401 | dc990491 | No violation among 3,801 requests, 129 leases and 17 verdicts. |
 | The 15 contract cases at their smallest size, seed 9851 | dc990491 | No violation, false detection or open pair; 5 of 780 couplings missed. |
