@@ -34,7 +34,7 @@ What failed:
 A slow part that is about as large as the fast one, or slower than 300 s, is still missed in about 4 of 10 weak couplings. Covering it needs a
 long push for every coupling, or errors of about 40% instead of 11%.
 
-A lower trigger is a cheaper candidate. These are 15 fleets of 6 loops each at 037785f. It was [adopted later](bug-W4.md).
+A lower trigger is a cheaper candidate. These are 15 fleets of 6 loops each at 037785f. It was [adopted later](bugs/detection/W4.md).
 
 | `MIN_EXPECTED_INCREASE` | beyond two errors, of 45: 8 + 8 over 300 s | 4 + 12 over 600 s | held hours without a slow part: effects of 4 | of 16 |
 | --- | --- | --- | --- | --- |

@@ -43,4 +43,4 @@ before the last change below, which only makes isolation rarer. After it, so had
 - Runs about as long as a pulse rarely count as spontaneous, so they stay in the readings. One can also pass for a delayed own response.
 - A push that only raises the rate of a code is not a coupling, as with NaN. One that always causes it ends as `missing_readings`.
 - A trip to 0 that a neighbour's exploration also causes still passes for the off state, and ends as `missing_readings`.
-- Adjacent codes, and a code in most readings, were [fixed later](bug-W7.md).
+- Adjacent codes, and a code in most readings, were [fixed later](bugs/detection/W7.md).

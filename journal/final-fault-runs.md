@@ -339,14 +339,14 @@ A further run on one machine at c69db13 sent four emergency stops while 368 to 3
 
 | run | commit | result |
 | --- | --- | --- |
-| 150 schedules from seed 3200000, and 587 from 3300000 | 338d499 | 3300401 failed: [a fence reverted a ramp](bug-fence_reverts_ramp_beyond_neutral.md). The second batch was stopped, with 8 unfinished. |
-| 172 from 3500000, `--readback`; 200 from 3400000, `--safety` | 338d499 | None failed. Two seeds [gave no schedule](bug-safety_schedule_without_unfenced_loop.md). |
+| 150 schedules from seed 3200000, and 587 from 3300000 | 338d499 | 3300401 failed: [a fence reverted a ramp](bugs/agent/fence_reverts_ramp_beyond_neutral.md). The second batch was stopped, with 8 unfinished. |
+| 172 from 3500000, `--readback`; 200 from 3400000, `--safety` | 338d499 | None failed. Two seeds [gave no schedule](bugs/simulation/safety_schedule_without_unfenced_loop.md). |
 | 400 from 3600000, `--safety` | 397f88e2 | None failed. |
-| [N1](bug-N1.md)'s scenario, seeds 9201 to 9260 | 397f88e2 | 59 decided every pair. Seed 9236 left one pair at its deadline, under 758 faults; it was not traced. |
+| [N1](bugs/sweeps/N1.md)'s scenario, seeds 9201 to 9260 | 397f88e2 | 59 decided every pair. Seed 9236 left one pair at its deadline, under 758 faults; it was not traced. |
 | Campaign of 400 loops with all 42 faults, seed 8831, 9 cores | ef3978a0 | [Passed](../docs/promises.md#measured-on-real-processes), and its sweep completed. |
 | Separate machines in namespaces, 120 loops, seed 8841, 7 cores | ef3978a0 | Failed: see below. |
 | 400 loops of `generate_scenario.py --seed 9101` | 397f88e2 | 3,988 held loop-hours in 39 hours, against 2,030 in 23 at 7e6012e. |
-| 617 schedules from seed 4100000 | 64285497 | 4100438 failed: [a replacement waited for its dwell time](bug-replacement_waits_a_dwell_time_past_the_cap.md). The batch was stopped, with 7 unfinished. |
+| 617 schedules from seed 4100000 | 64285497 | 4100438 failed: [a replacement waited for its dwell time](bugs/agent/replacement_waits_a_dwell_time_past_the_cap.md). The batch was stopped, with 7 unfinished. |
 | 155 from 4200000, `--readback` | 55326dea | None failed. The batch was stopped, with 4 unfinished. |
 | Separate machines again, seed 8841, 8 cores | dc990491 | All 22 faults kept their slots. One hold exceeded its cap, for that same cause; every other check passed. |
 | An independent checker of requests, 8 minutes of faults, seed 4401 | dc990491 | No violation among 3,801 requests, 129 leases and 17 verdicts. |
@@ -355,7 +355,7 @@ A further run on one machine at c69db13 sent four emergency stops while 368 to 3
 
 **Slow schedules.** Seed 3200112 seemed to hang, and took 1,072 core-seconds. Its diagnosis has a sender with 21 targets, and each round repeats the fits of all earlier sustained holds.
 Those fits are about half of the time of all schedules. Before these runs, none of 5,250 schedules from seed 1000000 had failed at 8b98225 and the four commits before it, and
-one of 280 from seed 3100000 at aaaa884, because [a released stop returned](bug-released_stop_returns.md).
+one of 280 from seed 3100000 at aaaa884, because [a released stop returned](bugs/safety/released_stop_returns.md).
 
 **Separate machines.** After `stop-without-quorum`, the nodes and agents took 21 s to return. The stop's release then came 2 s after the next fault had killed every node, and failed.
 Whether that restart is slower than at 7e6012e was not measured. `check` passed everything but completion, which a partial run does not reach. The stop may have stayed in force,

@@ -35,7 +35,7 @@ That one was a spread with a late release, which the tuner's own trials keep on 
 | --- | --- | --- |
 | White noise, no coupling | 1.2 | 1.2 |
 | Level shifts, no coupling: the check of coincidences alone | 1.2 | 1.4 |
-| White noise, 3% coupled: mostly [the holds for trains](bug-weak_relays_false_coupling.md) | 1.4 | 2.3 |
+| White noise, 3% coupled: mostly [the holds for trains](bugs/detection/weak_relays_false_coupling.md) | 1.4 | 2.3 |
 | Level shifts, 3% coupled | 1.4 | 2.2 |
 
 Three faults of the sensor model showed on the way. The first reading of a hold was dropped as stuck whenever an idle value repeated, which voided

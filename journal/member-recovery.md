@@ -48,5 +48,5 @@ Chosen: every node reports, and exactly a quorum starts, newest log first. Any e
 
 ## Later changes
 
-A [promoted member's write](bug-promoted_member_loses_write.md), which this entry first listed as a known gap, a
-[disk from before a restore](bug-ops_predating_disk.md) and a [damaged database](bug-ops_damaged_database.md) extended these rules.
+A [promoted member's write](bugs/cluster/promoted_member_loses_write.md), which this entry first listed as a known gap, a
+[disk from before a restore](bugs/cluster/ops_predating_disk.md) and a [damaged database](bugs/cluster/ops_damaged_database.md) extended these rules.

@@ -97,7 +97,7 @@ The fleets of 400 and 4,000 loops are from `generate_scenario.py`, and the other
 | 100 loops, `--harsh --faults`; 9376 | 4,980 | 21.7 | 106.6; 4.9 | 32; 51; 83 | 3,650 | 1 | Slow channels, and 794 faults that voided 806 experiments |
 | 100 loops, `--mixed-channels`; 9375 | 5,182 | 15.2 | 91.8; 6.0 | 48; 70; 85 | 2,045 | 1 | No tail: the median pair's sender pushed in 11 rounds, against 3. |
 | 150 loops, `--crowded-resource 150`; 9374 | 22,350 | 36.5 | **158.1**; 4.3 | 15; 69; 106 | 8,816 | 1 | The last coupling was confirmed at hour 125. Then nearly every round held all 150 loops for one train. |
-| 100 loops, `--max-held-fraction 0.2`; 9377 | 4,972 | 13.5 | **144.9; 10.7** | 71; 112; 136 | 1,773 | 1 | Its holds alone need 89 hours at 20 loops. [Rounds were also cancelled without a fault](bug-planned_hold_end_cancels_round.md). |
+| 100 loops, `--max-held-fraction 0.2`; 9377 | 4,972 | 13.5 | **144.9; 10.7** | 71; 112; 136 | 1,773 | 1 | Its holds alone need 89 hours at 20 loops. [Rounds were also cancelled without a fault](bugs/sweeps/planned_hold_end_cancels_round.md). |
 
 - **More loops cost nothing in plant time; larger resources do.** Ten times the loops left the median and the 90% where they were. One resource of 150 members nearly uses up the week.
 - **The simulator sets the largest fleet here.** 4,000 loops took 53 real minutes and 146 CPU-minutes. At 8,000 loops, a round took about 300 s on 3 cores, so that run was stopped in its second round.

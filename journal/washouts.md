@@ -6,7 +6,7 @@ If a response is released late and ordinary trials trigger it, it is at its full
 no check of coincidences can see it. The trial logs cannot either: such a response never turns off while the tuner runs. Only a long interval at neutral shows it.
 
 An earlier remedy for spreads took the calmest 8 readings of the sweep as the noise. Any idle interval then
-[collapsed `min_effect`](bug-calm_interval_collapses_min_effect.md) and [listed a false spread](bug-calm_interval_lists_false_spread.md).
+[collapsed `min_effect`](bugs/detection/calm_interval_collapses_min_effect.md) and [listed a false spread](bugs/detection/calm_interval_lists_false_spread.md).
 
 ## Design
 
@@ -15,7 +15,7 @@ An earlier remedy for spreads took the calmest 8 readings of the sweep as the no
 - The washout is requested last, when nothing else keeps the pair open. In a large fleet most pairs have had one by then, in the holds of other senders' pulses.
   A washout before every first look would have halved the pulses of the first rounds, and shortened the long ones of slow channels.
 - Calm readings only ever request another washout. They set the noise unit once the same probe has ended them repeatedly, against the rate at which noise rises by itself.
-- The request is a trailing field of the demand, which an earlier leader ignores. Holds without room [shorten it](bug-short_washout_clears_late_release.md) and then end the wait, so that a rolling upgrade or a daily window stalls no pair.
+- The request is a trailing field of the demand, which an earlier leader ignores. Holds without room [shorten it](bugs/detection/short_washout_clears_late_release.md) and then end the wait, so that a rolling upgrade or a daily window stalls no pair.
 
 ## What failed
 
@@ -36,5 +36,5 @@ An earlier remedy for spreads took the calmest 8 readings of the sweep as the no
 With `generate_scenario.py --loops 100 --seed 9102` and rounds that go as planned, a sweep held for 935 loop-hours instead of 805.
 The whole simulation of 400 loops (`--seed 9101`, one run each) took 3,734 loop-hours and 34 hours, against 3,534 and 29 at 6c6cb23; 7e6012e took 2,030.
 Removing the bound from the calmest readings was not measured by itself. At 100 loops, the rounds with trains are about 45% of the cost. All loops hold for those because of
-[weak relays](bug-weak_relays_false_coupling.md), so none of them was removed.
+[weak relays](bugs/detection/weak_relays_false_coupling.md), so none of them was removed.
 A fleet of two uncoupled loops holds each for 0.7 to 1.1 hours.

@@ -33,7 +33,7 @@ NOISE_ERROR_FACTORS = (1.15, 1.7)
 SLOW_TRIALS = 20
 # A slow part is suspected from this probability. Short pushes cannot make even a large one probable, so also
 # if a push of `SLOW_TRIALS` is expected to add this fraction of twice `min_effect`. Errors do not grow with
-# the effect, so neither does this limit. journal/bug-W4.md compares other values.
+# the effect, so neither does this limit. See journal/bugs/detection/W4.md.
 MIN_SLOW_PART_PROBABILITY = 0.1
 MIN_EXPECTED_INCREASE = 0.001
 # A grid is narrowed by `ZOOM_FACTOR` while one time constant has this share of its posterior.
