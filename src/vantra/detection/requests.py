@@ -22,12 +22,14 @@ from vantra.detection.inference.washout import (
     is_washout_requested,
 )
 from vantra.detection.ledger import Ledger, Suspect
+from vantra.detection.request_causes import list_rule_ids
 from vantra.detection.signal import kalman
 from vantra.detection.signal.pulse_gains import Sampling, compute_cell_gains, compute_pulse_gains
 from vantra.detection.signal.responses import MAX_EXCESS_DELAY_TRIALS, MAX_LONG_DELAY_TRIALS
 from vantra.experiment import demand
 from vantra.experiment.demand import MIN_REFERENCE_COUNT, PULSE_CELLS, LagPolicy, LagReport
 from vantra.experiment.lag import FloatArray, Lag
+from vantra.experiment.rule_ids import RuleId
 from vantra.experiment.trains import MAX_CELL_COUNT, MIN_CELL_COUNT, count_schedules
 
 # Standard deviations by which a coupled pair should pass its train.
@@ -175,6 +177,7 @@ def _request_train(ledger: Ledger, suspect: Suspect) -> tuple[Any, ...]:
         min_count,
         min(width, MAX_CELLS),
         min(lag_cells, MAX_CELLS),
+        RuleId.SIZING if pair.is_confirmed else RuleId.CONFIRMATION,
     )
 
 
@@ -184,8 +187,9 @@ def _compute_max_delay(channel: ChannelState) -> float:
 
 
 def _request_screening(
-    ledger: Ledger, channel: ChannelState, index: int, is_screened: NDArray[np.bool_]
+    ledger: Ledger, index: int, is_screened: NDArray[np.bool_], is_coupled: NDArray[np.bool_]
 ) -> Table:
+    channel = ledger.channels[index]
     tests = channel.tests[is_screened]
     is_first = np.isinf(tests["error"])
     is_needed = is_first | (tests["deficit"] > 0)
@@ -200,6 +204,7 @@ def _request_screening(
     requests = np.zeros(len(tests), demand.REQUEST_DTYPE)
     requests["sender"], requests["channel"], requests["probe"] = tests["sender"], index, tests["probe"]
     requests["is_first"], requests["is_partial"] = is_first, factors > 1
+    requests["rule_id"] = list_rule_ids(ledger, index, tests, is_coupled)
     first_deficits = compute_first_deficit(1 - channel.settings.detection_probability) / factors**2
     # The shortest look cannot refute a slow or late response, so a stalled pair's looks grow by a trial each.
     experiment_counts = np.array([pair.experiment_count for pair in ledger.pairs])[tests["sender"]]
@@ -343,7 +348,7 @@ def build_payload(ledger: Ledger) -> bytes:
         is_screened = ledger.mark_screened_tests(channel, is_coupled)
         if not (is_screened.any() or trains[index]):
             continue
-        requests.append(screening := _request_screening(ledger, channel, index, is_screened))
+        requests.append(screening := _request_screening(ledger, index, is_screened, is_coupled))
         senders = set(screening["sender"].tolist())
         washouts += [(x, False, compute_screening_washout(ledger, index, x)) for x in sorted(senders)]
         washouts += [

@@ -13,6 +13,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from vantra.experiment.rule_ids import RULE_ID_DTYPE, RuleId, append_rule_ids
 from vantra.fleet.model import Loop
 from vantra.fleet.probes import design_probes
 from vantra.fleet.topology import Topology
@@ -36,6 +37,7 @@ REQUEST_DTYPE = np.dtype(
         ("min_cell_count", "u1"),  # If the cells are wider than requested.
         ("width_cells", "<u2"),
         ("lag_cells", "<u2"),  # Of the response to the train, or the longest delay to screen for.
+        ("rule_id", RULE_ID_DTYPE),  # The `RuleId` that requests it.
     ]
 )
 CHANNEL_DTYPE = np.dtype(
@@ -96,6 +98,7 @@ class DemandPayload(msgspec.Struct, frozen=True, array_like=True, gc=False):
     unscreened_channels: tuple[int, ...] = ()
     # A sender, whether its train or its screening is meant, and for how long it and the receiver hold first.
     washouts: tuple[tuple[int, bool, float], ...] = ()
+    has_rule_ids: bool = False  # Whether the stored `requests` have their last column. Encoding sets it.
 
 
 _PAYLOAD_DECODER = msgspec.msgpack.Decoder(DemandPayload)
@@ -104,16 +107,21 @@ _PAYLOAD_DECODER = msgspec.msgpack.Decoder(DemandPayload)
 def encode_payload(payload: DemandPayload) -> bytes:
     requests, neighbors = zlib.compress(payload.requests, 1), zlib.compress(payload.neighbors, 1)
     return msgspec.msgpack.encode(
-        replace(payload, requests=requests, neighbors=neighbors, is_compressed=True)
+        replace(payload, requests=requests, neighbors=neighbors, is_compressed=True, has_rule_ids=True)
     )
 
 
 def decode_payload(data: bytes) -> DemandPayload:
     payload = _PAYLOAD_DECODER.decode(data)
-    if not payload.is_compressed:
-        return payload
-    requests, neighbors = zlib.decompress(payload.requests), zlib.decompress(payload.neighbors)
-    return replace(payload, requests=requests, neighbors=neighbors, is_compressed=False)
+    requests, neighbors = payload.requests, payload.neighbors
+    if payload.is_compressed:
+        requests, neighbors = zlib.decompress(requests), zlib.decompress(neighbors)
+    if not payload.has_rule_ids:
+        rows = append_rule_ids(requests, REQUEST_DTYPE)
+        causes = [RuleId.CONFIRMATION, RuleId.FIRST_LOOK]
+        rows["rule_id"] = np.select([rows["cell_count"] > 0, rows["is_first"]], causes, RuleId.MEAN)
+        requests = rows.tobytes()
+    return replace(payload, requests=requests, neighbors=neighbors, is_compressed=False, has_rule_ids=True)
 
 
 def compute_layout_checksum(senders: Iterable[str], channel_ids: Iterable[str]) -> int:

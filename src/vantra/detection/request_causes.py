@@ -1,0 +1,51 @@
+"""Name the rule that requests the next look at each open test."""
+
+import math
+
+import numpy as np
+from numpy.typing import NDArray
+
+from vantra.detection.channel import VISIBLE_SCORE
+from vantra.detection.evidence import Table
+from vantra.detection.inference.washout import mark_masked_tests
+from vantra.detection.ledger import Ledger
+from vantra.experiment.rule_ids import RuleId
+
+
+def _list_masked_tests(ledger: Ledger, index: int, senders: set[int]) -> set[tuple[int, int]]:
+    """Return the sender and the probe of each test that waits for a look after a washout."""
+    tests = ledger.channels[index].tests
+    return {
+        key
+        for sender in senders
+        if (washout := ledger.pairs[sender].washouts.get(index)) and washout.is_requested
+        for key in tests[["sender", "probe"]][mark_masked_tests(ledger, index, sender)].tolist()
+    }
+
+
+def list_rule_ids(ledger: Ledger, index: int, tests: Table, is_coupled: NDArray[np.bool_]) -> list[RuleId]:
+    """Return the cause of the next look at each of `tests`, which are open on the channel at `index`.
+
+    `is_coupled` marks the senders that are confirmed or suspects.
+    """
+    channel, rule_ids = ledger.channels[index], []
+    masked_tests = _list_masked_tests(ledger, index, set(tests["sender"].tolist()))
+    for sender, probe, error, score in tests[["sender", "probe", "error", "score"]].tolist():
+        neighbor = channel.model.neighbors.get(sender)
+        if (channel.model.id, probe) in ledger.pairs[sender].remeasured_tests:
+            rule_ids.append(RuleId.RELEASE)
+        elif error == math.inf:
+            rule_ids.append(RuleId.FIRST_LOOK)
+        elif (sender, probe) in masked_tests:
+            rule_ids.append(RuleId.RELEASE)
+        elif neighbor and probe in neighbor.unfinished_probes:
+            rule_ids.append(RuleId.SHAPE)
+        elif not channel.is_calibrated:
+            rule_ids.append(RuleId.CALIBRATION)
+        elif is_coupled[sender]:
+            rule_ids.append(RuleId.FURTHER_EFFECTS)
+        elif score > VISIBLE_SCORE:
+            rule_ids.append(RuleId.VISIBLE_RESPONSE)
+        else:
+            rule_ids.append(RuleId.MEAN)
+    return rule_ids
