@@ -116,7 +116,8 @@ def decode_payload(data: bytes) -> DemandPayload:
     requests, neighbors = payload.requests, payload.neighbors
     if payload.is_compressed:
         requests, neighbors = zlib.decompress(requests), zlib.decompress(neighbors)
-    if not payload.has_rule_ids:
+    # Rows of another size have another layout, whose checksum makes the planner ignore the payload.
+    if not payload.has_rule_ids and not len(requests) % (REQUEST_DTYPE.itemsize - 1):
         rows = append_rule_ids(requests, REQUEST_DTYPE)
         causes = [RuleId.CONFIRMATION, RuleId.FIRST_LOOK]
         rows["rule_id"] = np.select([rows["cell_count"] > 0, rows["is_first"]], causes, RuleId.MEAN)
