@@ -12,12 +12,10 @@ from openapi_spec_validator import validate as validate_document
 
 from tests.api.harness import serve_api
 from tests.api.sample_map import EFFECTS, FLEET, TOKEN, archive_map, build_loop, save_verdicts
-from tests.cluster.harness import wait_until
 from vantra.api.application import routes
 from vantra.api.errors import ApiError
 from vantra.api.routing import MAX_BODY_BYTES
 from vantra.api.server import UNDO_LOG_FILE
-from vantra.store.format import has_current_format
 from vantra.store.interface import CompactedError, Delete
 from vantra.store.snapshot_reads import CURSOR_PIN_KEY
 from vantra.store.undo_log import UndoLog
@@ -58,7 +56,6 @@ async def test_pages_are_one_snapshot_across_nodes(server, store, tmp_path, path
 async def test_pages_are_one_snapshot_across_nodes_and_a_compaction(server, store, tmp_path, path):
     log = UndoLog(tmp_path / "other" / UNDO_LOG_FILE)
     async with serve_api(tmp_path / "other", store, node_name="other") as other:
-        await wait_until(lambda: has_current_format(store))
         expected = (await server.operator.get(path))["items"]
         first = await server.operator.get(path, limit=1)
         await save_verdicts(server, {("b", "a"): 9.0})

@@ -13,7 +13,6 @@ from tests.api.test_metrics import ROOT, scrape_metrics, select_by_worker
 from vantra.api.errors import ApiError
 from vantra.cluster.process import reserve_port
 from vantra.coordinator.safety.restore import start_new_epoch
-from vantra.store.format import has_current_format
 from vantra.store.interface import Put, StoreFullError
 from vantra.store.memory import MemoryStore
 
@@ -65,7 +64,6 @@ async def test_change_gets_507_only_if_the_store_did_not_apply_it(server, store,
 async def test_node_that_starts_on_a_full_store_reports_it_and_cancels_a_sweep(store, tmp_path):
     async with serve_api(tmp_path, store) as server:
         await server.operator.put("/v1/fleet", FLEET)
-        await wait_until(lambda: has_current_format(store))
         await server.operator.post("/v1/sweeps")
     store.is_full = True
     async with serve_api(tmp_path, store, wait_for_ready=False) as server:

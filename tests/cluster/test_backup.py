@@ -12,8 +12,8 @@ from vantra.api.credentials import Role, issue_credential
 from vantra.api.errors import ApiError
 from vantra.cluster.backup import StoreNotEmptyError, load_backup, verify_backup, write_backup
 from vantra.cluster.errors import ClusterError
-from vantra.cluster.store_format import READABLE_FORMATS, initialize_format, read_format
-from vantra.coordinator.membership.election import EPOCH_CODEC, EPOCH_KEY, may_run_earlier_release
+from vantra.cluster.store_format import READABLE_FORMATS, read_format
+from vantra.coordinator.membership.election import EPOCH_CODEC, EPOCH_KEY
 from vantra.store.chunks import CHUNK_BYTES, load_chunked, save_chunked
 from vantra.store.format import FIRST_FORMAT_VALUE, FORMAT_KEY, FORMAT_VALUE, RESTORING
 from vantra.store.interface import Put, StoreUnavailableError
@@ -77,14 +77,6 @@ async def test_backup_keeps_the_format_of_its_store(tmp_path, stored_format):
     await write_backup(original, tmp_path / "backup")
     await load_backup(restored, tmp_path / "backup", UNIX_TIME)
     assert await read_format(restored) == stored_format
-
-
-async def test_restored_store_has_the_extended_format_before_every_node_has_started(tmp_path):
-    original, restored = MemoryStore(), MemoryStore()
-    await initialize_format(original)
-    await write_backup(original, tmp_path / "backup")
-    await load_backup(restored, tmp_path / "backup", UNIX_TIME)
-    assert not await may_run_earlier_release(restored)
 
 
 async def test_damaged_backup_is_refused(backup_path):

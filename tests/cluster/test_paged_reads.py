@@ -12,7 +12,6 @@ from vantra.api.client import ApiClient
 from vantra.api.server import UNDO_LOG_FILE
 from vantra.cluster.local import LocalCluster
 from vantra.coordinator.membership.epochs import load_epoch_id
-from vantra.store.format import has_current_format
 from vantra.store.interface import CompactedError
 from vantra.store.receivers import RECEIVER_PREFIX, ReceiverRepository
 from vantra.store.undo_log import UndoLog
@@ -64,7 +63,6 @@ async def test_pages_from_rotating_nodes_are_one_snapshot_across_compactions(tmp
         await clients[0].put(
             "/v1/fleet", {"resources": [{"id": "chw"}], "loops": list(map(build_loop, LOOP_IDS))}
         )
-        await wait_until(lambda: has_current_format(store))
         await save_verdicts(store, "abce", 1)
         expected = {path: list_rows(await clients[0].get(path)) for path in PATHS}
         pages = {path: [await clients[0].get(path, limit=PAGE_SIZE)] for path in PATHS}

@@ -17,7 +17,7 @@ from vantra.cluster.etcd.compaction import (
     Compactor,
     wait_for_last_release,
 )
-from vantra.store.format import FIRST_FORMAT_VALUE, FORMAT_KEY, FORMAT_VALUE
+from vantra.store.format import FORMAT_KEY, FORMAT_VALUE
 from vantra.store.interface import CompactedError, Delete, Put, StoreFullError, StoreUnavailableError
 from vantra.store.leases import SENDER_LOCK_PREFIX
 from vantra.store.memory import MemoryStore
@@ -99,10 +99,10 @@ async def test_node_with_an_outdated_quota_uses_that_of_its_peers(cluster):
 class CompactingCluster:
     """Three nodes' compactors, and a store with one write in every `SAMPLE_SECONDS`."""
 
-    def __init__(self, stored_format=FORMAT_VALUE, used_bytes=10**6, **options):
+    def __init__(self, used_bytes=10**6, **options):
         self.store = MemoryStore()
         self._compactors = [Compactor(self.store, **options) for _ in range(3)]
-        self._write, self._used_bytes, self._revisions = Put(FORMAT_KEY, stored_format), used_bytes, []
+        self._write, self._used_bytes, self._revisions = Put(FORMAT_KEY, FORMAT_VALUE), used_bytes, []
 
     async def measure_history(self, seconds, growth_bytes):
         """Run for `seconds`, with `growth_bytes` per write. Return the age of the oldest readable write."""
@@ -125,7 +125,6 @@ class CompactingCluster:
     [
         ({}, 100, 300, 330),
         ({}, 10**5, 10, 10),
-        ({"stored_format": FIRST_FORMAT_VALUE}, 10**5, 300, 330),
         ({"is_shared": True}, 10**5, 300, 330),
         ({"used_bytes": 3 * 10**8}, 100, 90, 120),
         ({"used_bytes": 3 * 10**8}, 10**6, 30, 60),

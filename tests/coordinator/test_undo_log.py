@@ -18,7 +18,7 @@ from vantra.leasing.tokens import Epoch
 from vantra.store.batching import BatchingStore
 from vantra.store.chunks import CHUNK_BYTES
 from vantra.store.fleets import FLEET_HEAD_KEY
-from vantra.store.format import FIRST_FORMAT_VALUE, FORMAT_KEY, FORMAT_VALUE
+from vantra.store.format import FORMAT_KEY, FORMAT_VALUE
 from vantra.store.interface import CompactedError, Delete, Entry, FutureRevisionError, Put
 from vantra.store.memory import MemoryStore
 from vantra.store.receiver_states import get_root_key
@@ -51,9 +51,9 @@ class RecordedMap:
 
 
 @asynccontextmanager
-async def open_recorded_map(stored_format=FORMAT_VALUE, run_blocking=run_inline):
+async def open_recorded_map(run_blocking=run_inline):
     recorded = RecordedMap()
-    await recorded.store.commit([], [Put(FORMAT_KEY, stored_format)])
+    await recorded.store.commit([], [Put(FORMAT_KEY, FORMAT_VALUE)])
     services = recorded.batching_store, UndoRecorder(recorded.store, recorded.log, run_blocking)
     async with asyncio.TaskGroup() as group:
         tasks = [group.create_task(service.run()) for service in services]
@@ -140,18 +140,6 @@ async def test_cursors_expire_and_recording_stops():
         await recorded.save_row("a")
         await recorded.compact_after_recording()
         assert not recorded.log.read_versions(["receiver/a"], revision)
-
-
-@use_virtual_time
-async def test_nothing_is_recorded_while_a_node_of_format_1_can_save():
-    async with open_recorded_map(FIRST_FORMAT_VALUE) as recorded:
-        revision = recorded.store.revision
-        await CursorPin().renew(recorded.store)
-        await recorded.save_row("a")
-        await recorded.store.commit([], [Put(FORMAT_KEY, FORMAT_VALUE)])
-        await recorded.compact_after_recording()
-        with pytest.raises(CompactedError):
-            await recorded.read_map(revision)
 
 
 @use_virtual_time

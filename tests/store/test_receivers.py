@@ -6,19 +6,15 @@ import pytest
 from msgspec.structs import replace
 
 from tests.coordinator.sweep_records import build_state, build_verdict
-from vantra.protocol.verdicts import EvidenceTrace, ReceiverDemand, ReceiverState, UndecidedReason
-from vantra.store.chunks import load_chunked
+from vantra.protocol.verdicts import EvidenceTrace, UndecidedReason
 from vantra.store.codec import Codec, StoredFormatError
-from vantra.store.format import FIRST_FORMAT_VALUE, FORMAT_KEY, FORMAT_VALUE
 from vantra.store.interface import MAX_REQUEST_BYTES, Compare, Delete, Put, StoreUnavailableError
 from vantra.store.memory import MemoryStore
 from vantra.store.pair_codes import compute_pair_codes
 from vantra.store.receivers import (
-    DEMAND_CODEC,
     VERDICTS_PREFIX,
     ReceiverRepository,
     VerdictOrderError,
-    decode_demand,
 )
 from vantra.store.verdict_parts import MAX_TOTAL_BYTES
 
@@ -121,14 +117,8 @@ async def test_trace_of_any_size_does_not_prevent_a_save():
     assert (await repository.load_receiver("b")).state == state
 
 
-async def create_repository(stored_format=FORMAT_VALUE):
-    store = MemoryStore()
-    await store.commit([], [Put(FORMAT_KEY, stored_format)])
-    return ReceiverRepository(store)
-
-
 async def test_save_rewrites_only_the_part_whose_verdicts_changed():
-    repository, verdicts = await create_repository(), {}
+    repository, verdicts = ReceiverRepository(MemoryStore()), {}
 
     async def list_written_parts(senders, version):
         verdicts.update({x: build_verdict(x, "b", version=version) for x in senders})
@@ -144,10 +134,8 @@ async def test_save_rewrites_only_the_part_whose_verdicts_changed():
 
 
 async def test_every_revision_has_the_verdicts_that_were_saved():
-    repository, rng, verdicts, saved = await create_repository(FIRST_FORMAT_VALUE), random.Random(1), {}, {}
+    repository, rng, verdicts, saved = ReceiverRepository(MemoryStore()), random.Random(1), {}, {}
     for version in range(1, 100):
-        if version == 10:
-            await repository.store.commit([], [Put(FORMAT_KEY, FORMAT_VALUE)])
         verdicts = {x: verdict for x, verdict in verdicts.items() if rng.random() < 0.8 and version % 25}
         for sender in rng.sample("cdefghijk", rng.randrange(4)):
             channel = rng.randbytes(MAX_TOTAL_BYTES if rng.random() < 0.03 else 1).hex()
@@ -161,26 +149,8 @@ async def test_every_revision_has_the_verdicts_that_were_saved():
     assert not (await repository.store.get_range(VERDICTS_PREFIX)).entries
 
 
-async def test_release_of_format_1_reads_all_verdicts_until_the_switch_and_then_refuses_the_record():
-    repository = await create_repository(FIRST_FORMAT_VALUE)
-    store, state = repository.store, build_state("b", [build_verdict("a", "b")])
-    demand = ReceiverDemand("b", 1, 1, 0, 1, 0, 0, bytes(1000))
-    for _ in range(2):
-        await repository.save_receiver(await repository.load_receiver("b"), state, demand)
-    assert Codec(ReceiverState).decode((await load_chunked(store, "receiver/b")).value) == state
-    assert DEMAND_CODEC.decode((await store.get("demand/b")).value) == demand
-
-    await store.commit([], [Put(FORMAT_KEY, FORMAT_VALUE)])
-    await repository.save_receiver(await repository.load_receiver("b"), state, demand)
-    with pytest.raises(StoredFormatError):
-        Codec(ReceiverState).decode((await load_chunked(store, "receiver/b")).value)
-    value = (await store.get("demand/b")).value
-    assert decode_demand(value) == demand
-    assert len(value) < 100
-
-
 async def test_record_whose_part_is_absent_is_refused(caplog):
-    repository = await create_repository()
+    repository = ReceiverRepository(MemoryStore())
     await save_state(repository, build_state("b", [build_verdict(x, "b") for x in "ac"]))
     revision = await repository.store.commit([], [Delete("verdicts/b/1")])
     with pytest.raises(StoredFormatError, match="verdicts of receiver 'b'"):
@@ -196,7 +166,7 @@ async def test_record_whose_part_is_absent_is_refused(caplog):
 
 @pytest.mark.parametrize(("key", "senders"), [("receiver/b", "acd"), ("verdicts/b/0", "ad")])
 async def test_save_replaces_a_corrupt_state_with_its_intact_verdicts(key, senders):
-    repository = await create_repository()
+    repository = ReceiverRepository(MemoryStore())
     verdicts = [replace(build_verdict(x, "b"), coupled=x == "a") for x in "acd"]
     await save_state(repository, build_state("b", verdicts))
     await repository.store.commit([], [Put(key, b"\x01\xc1")])
@@ -207,11 +177,10 @@ async def test_save_replaces_a_corrupt_state_with_its_intact_verdicts(key, sende
 
 
 async def test_recovered_state_has_at_least_the_version_of_its_lost_verdicts():
-    repository = await create_repository(FIRST_FORMAT_VALUE)
+    repository = ReceiverRepository(MemoryStore())
     for version in (1, 2, 3):
         verdict = replace(build_verdict("a", "b", version=version), coupled=False)
         await save_state(repository, build_state("b", [verdict]))
-    # A release of format 1 saves no verdict parts.
     await repository.store.commit(
         [], [Put("receiver/b", b"\x01\xc1"), Delete(VERDICTS_PREFIX, is_prefix=True)]
     )
@@ -220,7 +189,7 @@ async def test_recovered_state_has_at_least_the_version_of_its_lost_verdicts():
 
 
 async def test_uncoupled_verdict_of_an_absent_part_is_not_claimed():
-    repository = await create_repository()
+    repository = ReceiverRepository(MemoryStore())
     verdicts = [replace(build_verdict(x, "b"), coupled=False) for x in "ac"]
     await save_state(repository, build_state("b", verdicts))
     await repository.store.commit([], [Delete("verdicts/b/1")])

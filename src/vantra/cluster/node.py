@@ -29,10 +29,9 @@ from vantra.cluster.etcd.reports import ReportExchange
 from vantra.cluster.key_rotation import NodeKey
 from vantra.cluster.process import ManagedProcess
 from vantra.cluster.restored_hosts import monitor_restored_hosts
-from vantra.cluster.store_format import READABLE_FORMATS, announce_upgrade, initialize_format, read_format
+from vantra.cluster.store_format import READABLE_FORMATS, initialize_format, read_format
 from vantra.coordinator.membership.election import CoordinatorRole
 from vantra.files import write_atomically
-from vantra.store.format import FIRST_FORMAT_VALUE
 from vantra.store.interface import Store, StoreError
 
 INITIALIZED_FILE = "initialized"
@@ -85,14 +84,7 @@ async def run_node(
                 tasks.append(group.create_task(monitor_restored_hosts(config, report)))
             tasks.append(group.create_task(_keep_reserve(config, exchange.local if exchange else None)))
             is_initialized, key = asyncio.Event(), NodeKey(config, is_new_key)
-            had_first_format = asyncio.Event()
-            tasks.append(
-                group.create_task(
-                    _prepare_store(
-                        config, worker_count, exchange, lost_names, key, is_initialized, had_first_format
-                    )
-                )
-            )
+            tasks.append(group.create_task(_prepare_store(config, exchange, lost_names, key, is_initialized)))
             run_workers = partial(_run_workers, config, worker_count, exchange, key, is_initialized)
             tasks.append(group.create_task(_run_unless_excluded(run_workers, report)))
             await should_stop.wait()
@@ -100,8 +92,6 @@ async def run_node(
             for task in reversed(tasks):  # Workers first, so that they can finish their writes.
                 task.cancel()
                 await asyncio.wait([task])
-                if task is tasks[-1] and had_first_format.is_set():
-                    await _import_rollback()(config)
     except ExceptionGroup as errors:  # Before Python 3.11.4, `except*` wraps what it raises in a group.
         if not all(isinstance(error, ClusterError | OSError) for error in errors.exceptions):
             raise
@@ -126,12 +116,10 @@ async def _check_ports(config: NodeConfig, worker_count: int) -> None:
 
 async def _prepare_store(
     config: NodeConfig,
-    worker_count: int,
     exchange: ReportExchange | None,
     lost_names: Collection[str],
     key: NodeKey,
     is_initialized: asyncio.Event,
-    had_first_format: asyncio.Event,
 ) -> None:
     """Initialize or restore the store, and set `is_initialized` once workers may use it."""
     marker_path = config.data_directory / INITIALIZED_FILE
@@ -150,8 +138,6 @@ async def _prepare_store(
                 stored_format = await read_format(store)
                 if stored_format in READABLE_FORMATS:
                     await key.check_key(store)
-                    if stored_format == FIRST_FORMAT_VALUE:
-                        had_first_format.set()
                     break
                 if stored_format and (exchange is None or is_initialized.is_set()):
                     marker_path.unlink(missing_ok=True)
@@ -172,21 +158,9 @@ async def _prepare_store(
         if not is_initialized.is_set():
             write_atomically(marker_path, b"")
             is_initialized.set()
-        async with asyncio.TaskGroup() as group:
-            group.create_task(key.register_key(store))
-            if had_first_format.is_set():  # Before the stop, a rollback may replace the installed files.
-                group.create_task(asyncio.to_thread(_import_rollback))
-            if worker_count == 0:
-                group.create_task(announce_upgrade(store, config.name))
+        await key.register_key(store)
     finally:
         await store.close()
-
-
-def _import_rollback() -> Callable[[NodeConfig], Coroutine[Any, Any, None]]:
-    """Only format 1 needs it, and its imports of SciPy and Numba take a second."""
-    from vantra.cluster.rollback import prepare_rollback
-
-    return prepare_rollback
 
 
 def _allows_initialization(config: NodeConfig, report: NodeReport) -> bool:

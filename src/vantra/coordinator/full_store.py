@@ -5,7 +5,6 @@ from contextlib import suppress
 
 from vantra.coordinator.membership.election import Election
 from vantra.protocol.sweeps import SweepState
-from vantra.store.format import has_current_format
 from vantra.store.interface import MAX_TRANSACTION_OPERATIONS, Compare, Delete, Store, StoreError
 from vantra.store.mirror import iterate_pages
 from vantra.store.receiver_states import get_root_key
@@ -26,8 +25,6 @@ async def free_space_periodically(store: Store, election: Election, heartbeat_se
 
 async def _delete_open_work(store: Store) -> None:
     """Delete the demands and readings of receivers with open pairs. A cancellation needs only the states."""
-    if not await has_current_format(store):  # An earlier release would leave those pairs open.
-        return
     control, guard = await SweepRepository(store).load_control()
     if control.sweep and control.sweep.state is SweepState.CANCELLING and not control.sweep.diagnosis:
         async for page in iterate_pages(store, DEMAND_PREFIX, page_size=MAX_TRANSACTION_OPERATIONS // 2):

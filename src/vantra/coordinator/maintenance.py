@@ -7,14 +7,12 @@ from contextlib import suppress
 from vantra.clock import sleep_for
 from vantra.coordinator.analysis.hold_context import CONTAMINATION_SECONDS, HOLD_PREFIX
 from vantra.coordinator.analysis.outcomes import REPORT_PREFIX
-from vantra.coordinator.analysis.trial_logs import TRIAL_LOG_PREFIX
 from vantra.coordinator.membership.election import Leadership
 from vantra.coordinator.membership.service_clock import ServiceClock
 from vantra.coordinator.plans import Plans
 from vantra.coordinator.safety.leases import Leases
 from vantra.coordinator.safety.quarantines import Quarantines
 from vantra.coordinator.scale import LARGE_LOOP_COUNT
-from vantra.store.format import FORMAT_1_EVIDENCE_PREFIX, has_current_format
 from vantra.store.interface import MAX_TRANSACTION_OPERATIONS, Delete, Store, StoreError
 from vantra.store.leases import (
     INCIDENT_PREFIX,
@@ -74,7 +72,7 @@ class Maintenance:
         await self._commit_deletes(self._list_incident_deletes())
         finished = [
             (prefix, round_id)
-            for prefix in (LEASE_PREFIX, HOLD_PREFIX, REPORT_PREFIX, TRIAL_LOG_PREFIX)
+            for prefix in (LEASE_PREFIX, HOLD_PREFIX, REPORT_PREFIX)
             async for round_id in self._iterate_round_ids(prefix)
             if round_id != RESTORE_ROUND_ID
             and self._plans.get_round(round_id) is None
@@ -85,8 +83,6 @@ class Maintenance:
             for prefix, round_id in finished:
                 if prefix != LEASE_PREFIX or round_id not in open_ids:
                     await self._delete_prefix(f"{prefix}{round_id}-")
-        if await has_current_format(self._store):
-            await self._delete_prefix(FORMAT_1_EVIDENCE_PREFIX)
 
     async def _delete_prefix(self, prefix: str) -> None:
         """Delete in small transactions.

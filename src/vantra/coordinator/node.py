@@ -200,7 +200,6 @@ class Coordinator:
             service_clock,
             self.statistics,
             timing,
-            self._members,
             self._replicas,
             Analyzer(
                 store,

@@ -62,13 +62,6 @@ def extract_durable_evidence(state: ReceiverState) -> DurableEvidence:
     return DurableEvidence(msgspec.msgpack.encode(evidence), msgspec.msgpack.encode(channels))
 
 
-def encode_first_budgets(state: ReceiverState) -> bytes:
-    """Return the budgets in the first layout of `Evidence`, which every release reads."""
-    evidence = decode_evidence(replace(state, hold_evidence=()))
-    pairs = [(pair.sender, pair.false_alarm_budget, pair.amplitude) for pair in evidence.pairs]
-    return msgspec.msgpack.encode([[], pairs, b"", evidence.false_alarm_pool])
-
-
 def recover_evidence(state: ReceiverState, durable: DurableEvidence) -> ReceiverState:
     """Return `state` with the evidence that remains after the loss of everything but `durable`."""
     evidence = decode_evidence(replace(state, evidence=durable.budgets, hold_evidence=()))

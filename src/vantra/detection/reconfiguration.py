@@ -1,7 +1,6 @@
-"""Adapt the evidence of a receiver to a change of the fleet, of its hold cap or of the nodes' releases."""
+"""Adapt the evidence of a receiver to a change of the fleet or of its hold cap."""
 
-import math
-from collections.abc import Collection, Mapping, Set
+from collections.abc import Collection, Set
 
 import numpy as np
 from msgspec.structs import replace
@@ -43,22 +42,6 @@ def reindex_responses(old: Topology, new: Topology, state: ReceiverState, sender
             ]
             responses += [moved for x in confirmed if (moved := reindex_response(x, before)) != x]
         pair.observed_responses = list(dict.fromkeys(responses))
-    return store_evidence(state, evidence)
-
-
-def discard_further_probes(state: ReceiverState, probe_counts: Mapping[str, int]) -> ReceiverState:
-    """Delete the tests beyond `probe_counts`, by sender, unless one of them is measured.
-
-    A verdict's `probe_count` is the number of its tests, so it does not claim the deleted ones.
-    """
-    evidence = decode_evidence(state)
-    counts = np.array([probe_counts.get(pair.sender, math.inf) for pair in evidence.pairs], float)
-    tables = [np.frombuffer(model.tests, TEST_DTYPE) for model in evidence.channels]
-    for tests in tables:
-        is_measured = np.isfinite(tests["error"]) & (tests["probe"] >= counts[tests["sender"]])
-        counts[tests["sender"][is_measured]] = math.inf
-    for model, tests in zip(evidence.channels, tables, strict=True):
-        model.tests = tests[tests["probe"] < counts[tests["sender"]]].tobytes()
     return store_evidence(state, evidence)
 
 

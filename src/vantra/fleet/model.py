@@ -4,7 +4,7 @@ from typing import Literal
 
 import msgspec
 
-from vantra.fleet.probes import Level, count_initial_probes, list_default_probes
+from vantra.fleet.probes import Level, list_default_probes
 
 
 class _Configuration(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True, gc=False):
@@ -95,18 +95,9 @@ class Loop(_Configuration, frozen=True):
     def list_probes(self) -> tuple[dict[str, Level], ...]:
         if self.probes or not self.parameters:
             return self.probes
-        return list_default_probes(self._describe_sides())
-
-    def count_initial_probes(self) -> int:
-        """Return how many of the probes a node of any release of format 2 can plan."""
-        return (
-            len(self.probes)
-            if self.probes or not self.parameters
-            else count_initial_probes(self._describe_sides())
+        return list_default_probes(
+            tuple((name, p.high != p.neutral, p.low != p.neutral) for name, p in self.parameters.items())
         )
-
-    def _describe_sides(self) -> tuple[tuple[str, bool, bool], ...]:
-        return tuple((name, p.high != p.neutral, p.low != p.neutral) for name, p in self.parameters.items())
 
     def get_neutral_values(self) -> dict[str, float]:
         return {name: parameter.neutral for name, parameter in self.parameters.items()}

@@ -64,11 +64,5 @@ def design_probes(
     return tuple(probe for probe, _ in rows), tuple(factor for _, factor in rows)
 
 
-def count_initial_probes(parameters: tuple[tuple[str, bool, bool], ...]) -> int:
-    """Return how many of the default probes every release of format 2 knows."""
-    sides = (sorted(parameter[0] for parameter in parameters if parameter[side]) for side in (1, 2))
-    return len(list_default_probes(parameters)) - sum(len(_list_further_subsets(names)) for names in sides)
-
-
 def list_default_probes(parameters: tuple[tuple[str, bool, bool], ...]) -> tuple[dict[str, Level], ...]:
     return design_probes(parameters)[0]

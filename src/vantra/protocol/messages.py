@@ -35,7 +35,7 @@ class Hello(Message, frozen=True):
     round_ids: tuple[int, ...] = ()
     # A watchdog only proves neutral. It gets no assignments, and the loop does not count as online.
     is_watchdog: bool = False
-    accepts_hints: bool = True  # A node of f012e28 sends `NotReady` and `Rebalance` only if this is set.
+    accepts_hints: bool | msgspec.UnsetType = msgspec.UNSET  # Only agents up to release 0.4.0 send it.
     # Stops that bind the agent. Another node may have the only copy, so each holds until it is cleared.
     stop_ids: tuple[str, ...] = ()
     reports_trials: bool = False  # Whether the agent answers `Assignment.report_window`.
@@ -47,6 +47,12 @@ class Hello(Message, frozen=True):
     unseen_seconds: float = 0.0
     keeps_stop_session: bool = False  # Whether the agent applies `NotReady.ends_session`.
     offline_seconds: float = 0.0  # Like `unseen_seconds` in a later session: the time since the previous one.
+
+    @property
+    def is_outdated(self) -> bool:
+        """Whether the agent is older than release 0.4.0. A watchdog need only decode its configuration."""
+        is_supported = self.feature_level > 0 if self.is_watchdog else self.keeps_stop_session
+        return self.accepts_hints is not msgspec.UNSET and not is_supported
 
 
 class WelcomeReceived(Message, frozen=True):

@@ -4,8 +4,6 @@ Format 2 keeps trial logs out of etcd. It starts once every node is of a release
 then on a release of format 1 refuses to start. Both formats use the record encoding of `codec`.
 """
 
-from vantra.store.interface import Store
-
 FORMAT_KEY = "format"
 FORMAT_VERSION = 2
 FORMAT_VALUE = b"%d" % FORMAT_VERSION
@@ -19,9 +17,3 @@ UPGRADED_NODE_PREFIX = "cluster/upgraded/"
 UPGRADE_RENEWAL_SECONDS = 1.0  # Event-loop time.
 # Nodes of format 1 save readings below this prefix.
 FORMAT_1_EVIDENCE_PREFIX = "evidence/"
-
-
-async def has_current_format(store: Store) -> bool:
-    """Return False while a node of an earlier release may read what is written."""
-    entry = await store.get(FORMAT_KEY)
-    return entry is not None and entry.value == FORMAT_VALUE

@@ -10,7 +10,6 @@ from msgspec.structs import asdict, replace
 
 from vantra.detection.durable import (
     DurableEvidence,
-    encode_first_budgets,
     extract_durable_evidence,
     recover_evidence,
 )
@@ -34,7 +33,6 @@ class EncodedState(msgspec.Struct, frozen=True, array_like=True):
     compressed_record: bytes
     bundle: Bundle | None  # None if the state has no evidence, or if that is lost.
     verdict_parts: VerdictParts = EMPTY_PARTS
-    has_current_format: bool = False  # Of the store.
     is_recovered: bool = False  # A stored value is corrupt, so the next save writes all of them.
 
 
@@ -57,12 +55,8 @@ def encode_state(state: ReceiverState, old: EncodedState = ABSENT_STATE) -> Enco
         fields.update(
             evidence=budgets, hold_evidence=(), evidence_root=bundle.root, durable_channels=channels
         )
-        if not old.has_current_format:
-            fields.update(evidence=encode_first_budgets(state), durable_budgets=budgets)
-    record = compress_value(
-        encode_record(_RECORD_CODEC, _StateRecord(**fields), parts if old.has_current_format else EMPTY_PARTS)
-    )
-    return EncodedState(record, bundle, parts, old.has_current_format)
+    record = compress_value(encode_record(_RECORD_CODEC, _StateRecord(**fields), parts))
+    return EncodedState(record, bundle, parts)
 
 
 def decode_state(encoded: EncodedState) -> ReceiverState:

@@ -26,7 +26,6 @@ from vantra.store.chunks import (
     save_compressed,
 )
 from vantra.store.codec import Codec, SkipCorruptRecord, StoredFormatError
-from vantra.store.format import FORMAT_KEY, FORMAT_VALUE
 from vantra.store.interface import (
     MAX_REQUEST_BYTES,
     MAX_TRANSACTION_OPERATIONS,
@@ -151,10 +150,7 @@ def prepare_write(
 ) -> ReceiverWrite:
     """Encode `state`, and the derived records that differ from `old_state`, which is `old` decoded."""
     receiver, old_verdicts = state.receiver, old_state.verdicts if old_state else ()
-    demand_value = DEMAND_CODEC.encode(demand) if demand else None
-    if demand_value and old.has_current_format:
-        demand_value = compress_value(demand_value)
-    records = {DEMAND_PREFIX + receiver: demand_value}
+    records = {DEMAND_PREFIX + receiver: compress_value(DEMAND_CODEC.encode(demand)) if demand else None}
     trace_records: dict[str, bytes | None] = {
         _get_trace_key(receiver, trace.sender): compress_value(_TRACE_CODEC.encode(trace)) for trace in traces
     }
@@ -167,8 +163,6 @@ def prepare_write(
             value = _COUPLINGS_CODEC.encode(list(couplings.values()))
             records[COUPLING_PREFIX + receiver] = compress_value(value) if couplings else None
             records[COUPLING_HEAD_KEY] = b""
-            if not old.has_current_format:
-                records[COUPLING_COPY_PREFIX + receiver] = records[COUPLING_PREFIX + receiver]
             trace_records |= {_get_trace_key(receiver, s): None for s in old_couplings if s not in couplings}
     if (
         has_new_verdicts
@@ -211,33 +205,23 @@ class ReceiverRepository:
         return (await self.load_receivers([receiver_id]))[0]
 
     async def load_receivers(self, receiver_ids: Sequence[str]) -> list[StoredReceiver]:
-        receivers, has_current_format = await self._load_with_format(receiver_ids)
-        absent = replace(ABSENT_STATE, has_current_format=has_current_format)
+        receivers = await self.load_encoded_receivers(receiver_ids)
         return [
             StoredReceiver(name, decode_state(x.state), x.revision, x.base, x.state)
             if x
-            else StoredReceiver(name, None, 0, encoded=absent)
+            else StoredReceiver(name, None, 0)
             for name, x in zip(receiver_ids, receivers, strict=True)
         ]
 
     async def load_encoded_receivers(self, receiver_ids: Sequence[str]) -> list[EncodedReceiver | None]:
         """A concurrent save may delete the evidence first. A save from the result then fails its compare."""
-        return (await self._load_with_format(receiver_ids))[0]
-
-    async def _load_with_format(
-        self, receiver_ids: Sequence[str]
-    ) -> tuple[list[EncodedReceiver | None], bool]:
-        """Also return whether the store has the current format."""
         keys = [key for name in receiver_ids for key in (*_list_map_keys(name), get_root_key(name))]
-        entries = await self._reader.read_groups([keys, [FORMAT_KEY]])
-        has_current_format = FORMAT_KEY in entries and entries[FORMAT_KEY].value == FORMAT_VALUE
+        entries = await self._reader.read_groups([keys])
         bases = await asyncio.gather(*(self._load_base(entries.get(get_root_key(x))) for x in receiver_ids))
         return [
-            await self._resolve_receiver(entry, base, has_current_format)
-            if (entry := _build_map_entry(entries, name))
-            else None
+            await self._resolve_receiver(entry, base) if (entry := _build_map_entry(entries, name)) else None
             for name, base in zip(receiver_ids, bases, strict=True)
-        ], has_current_format
+        ]
 
     async def load_map_entries(self, receiver_ids: Sequence[str], *, revision: int = 0) -> list[MapEntry]:
         """Return the entries that exist."""
@@ -339,18 +323,15 @@ class ReceiverRepository:
                 await self.store.commit([Compare(key, revision)], batch)
         return revision
 
-    async def _resolve_receiver(
-        self, entry: MapEntry, base: SaveBase, has_current_format: bool
-    ) -> EncodedReceiver:
+    async def _resolve_receiver(self, entry: MapEntry, base: SaveBase) -> EncodedReceiver:
         revision = entry.record.revision
         if record := await self._resolve_record(entry):
-            state = EncodedState(record, base.bundle, entry.verdict_parts, has_current_format)
+            state = EncodedState(record, base.bundle, entry.verdict_parts)
             return EncodedReceiver(state, revision, base)
         if copy := await self._load_intact_copy(entry):
-            state = EncodedState(copy[0], base.bundle, copy[1], has_current_format)
+            state = EncodedState(copy[0], base.bundle, copy[1])
         else:
-            absent = replace(ABSENT_STATE, has_current_format=has_current_format)
-            state = encode_state(await self._recover_state(entry), absent)
+            state = encode_state(await self._recover_state(entry))
         return EncodedReceiver(replace(state, is_recovered=True), revision, base)
 
     async def _resolve_record(self, entry: MapEntry) -> bytes | None:

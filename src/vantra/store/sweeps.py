@@ -29,7 +29,6 @@ from vantra.store.chunks import (
 )
 from vantra.store.codec import Codec, SkipCorruptRecord
 from vantra.store.fleets import FleetRepository
-from vantra.store.format import has_current_format
 from vantra.store.interface import (
     MAX_TRANSACTION_OPERATIONS,
     CompactedError,
@@ -155,10 +154,9 @@ class SweepRepository:
     async def set_state_by_deletion(self, state: SweepState, guard: Compare) -> int | None:
         """Pause or cancel the active sweep in a full store. Raises `StoreFullError` if that needs a write."""
         control, _, copy = await self._store.get_many(_CONTROL_KEYS)
-        # A node of format 1 neither reads nor updates the copy.
         is_usable = copy and copy.value and (not control or control.value == decompress_value(copy.value))
         keys = {SweepState.PAUSED: _CONTROL_KEYS[:1], SweepState.CANCELLING: _CONTROL_KEYS[:2]}.get(state)
-        if not (keys and is_usable and await has_current_format(self._store)):
+        if not (keys and is_usable):
             raise StoreFullError(f"the sweep cannot become {state} until there is space")
         return await self._store.commit([guard], [Delete(key) for key in keys])
 

@@ -14,7 +14,6 @@ from typing import NamedTuple
 from vantra.cluster.config import NodeConfig
 from vantra.cluster.etcd.admin import MemberClient, find_quorum_member
 from vantra.store.etcd_gateway import EtcdGateway
-from vantra.store.format import has_current_format
 from vantra.store.interface import Compare, Delete, Store, StoreError
 from vantra.store.leases import SENDER_LOCK_PREFIX
 from vantra.store.snapshot_reads import CURSOR_PIN_INTERVAL_SECONDS, PIN_PREFIX
@@ -75,8 +74,8 @@ class Compactor:
             await self._store.compact(min(revision, max_early_revision or revision))
 
     async def _read_max_early_revision(self, retention_seconds: float) -> int:
-        """Return 0 to forbid early compactions. Delete expired pins. A node of format 1 writes none."""
-        if self._is_shared or not await has_current_format(self._store):
+        """Return 0 to forbid early compactions. Delete expired pins."""
+        if self._is_shared:
             return 0
         revision = self._samples[0].revision
         index = _count_samples(retention_seconds + CURSOR_PIN_INTERVAL_SECONDS)

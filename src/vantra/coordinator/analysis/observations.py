@@ -13,13 +13,12 @@ from vantra.coordinator.analysis.outcomes import HoldReport
 from vantra.coordinator.analysis.pacing import AnalysisPacer
 from vantra.coordinator.analysis.packed_observation import PackedObservation, pack_observation
 from vantra.coordinator.analysis.recorder import save_recordings
-from vantra.coordinator.analysis.trial_logs import EtcdLogStorage, ItemLogStorage, RoundTrialLogs
+from vantra.coordinator.analysis.trial_logs import RoundTrialLogs
 from vantra.coordinator.analysis.validation import describe_unusable_readings, validate_observation
 from vantra.coordinator.errors import InvalidMessageError
 from vantra.coordinator.membership.loop_faults import LoopFaults
 from vantra.coordinator.membership.presence import Presence
 from vantra.coordinator.membership.service_clock import ServiceClock
-from vantra.coordinator.replication.members import Members
 from vantra.coordinator.replication.replicas import Replicas
 from vantra.coordinator.round_feed import ActiveRound, RoundFeed
 from vantra.coordinator.safety.incarnations import Incarnations
@@ -67,12 +66,10 @@ class ObservationRouter:
         clock: ServiceClock,
         statistics: Statistics,
         timing: CoordinatorTiming,
-        members: Members,
         replicas: Replicas,
         analyzer: Analyzer,
     ) -> None:
         self._store = BatchingStore(store)
-        self._members = members
         self._replicas = replicas
         self._analyzer = analyzer
         self._feed = feed
@@ -175,12 +172,11 @@ class ObservationRouter:
                 index, self._store, self._leases, self._quarantines, self._presence, clock, self._timing
             )
             rest_seconds = index.topology.settings.min_rest_seconds
-            guard, format_revision = active_round.retained_guard, self._members.format_revision
-            is_current = format_revision is not None and guard.revision > format_revision
-            storage = ItemLogStorage(self._replicas) if is_current else EtcdLogStorage(self._store)
             self._rounds[plan.id] = _RoundState(
                 reader,
-                RoundTrialLogs(active_round, storage, self._presence, clock, reader.report_timeout_seconds),
+                RoundTrialLogs(
+                    active_round, self._replicas, self._presence, clock, reader.report_timeout_seconds
+                ),
                 AnalysisPacer(
                     clock, BATCH_SIZE, plan.end, rest_seconds, active_round.is_closed, self._statistics
                 ),

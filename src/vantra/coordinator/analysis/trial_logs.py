@@ -3,7 +3,7 @@
 import asyncio
 import itertools
 import math
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping
 
 import msgspec
 import numpy as np
@@ -17,7 +17,6 @@ from vantra.coordinator.tasks import wait_for_event
 from vantra.fleet.model import Loop
 from vantra.protocol.records import Observation, TrialLog
 from vantra.store.codec import Codec
-from vantra.store.interface import Compare, Put, Store
 from vantra.store.items import BundleWrite, build_bundle
 
 TRIAL_LOG_PREFIX = "trials/"
@@ -83,39 +82,13 @@ class EncodedTrialLogs(Mapping[str, TrialLog]):
         return len(self.encoded_logs)
 
 
-class ItemLogStorage:
-    """Stores each log once per replica, until its round has finished."""
-
-    def __init__(self, replicas: Replicas) -> None:
-        self._replicas = replicas
-
-    async def save_log(self, key: str, data: bytes, round_guard: Compare) -> None:
-        await self._replicas.save_bundle(BundleWrite(build_bundle(key, [data]), round_guard))
-
-    async def load_logs(self, keys: Sequence[str]) -> dict[str, bytes]:
-        return {key: x.list_items()[0] for key, x in (await self._replicas.find_bundles(keys)).items()}
-
-
-class EtcdLogStorage:
-    """For the rounds of format 1, in which nodes of the previous release take part."""
-
-    def __init__(self, store: Store) -> None:
-        self._store = store
-
-    async def save_log(self, key: str, data: bytes, round_guard: Compare) -> None:
-        await self._store.commit([round_guard], [Put(key, data)])
-
-    async def load_logs(self, keys: Sequence[str]) -> dict[str, bytes]:
-        return {entry.key: entry.value for entry in await self._store.get_many(keys) if entry}
-
-
 class RoundTrialLogs:
-    """Serves one round. A node reads each log once."""
+    """Each log is stored once per replica until its round has finished, and a node reads it once."""
 
     def __init__(
         self,
         active_round: ActiveRound,
-        storage: ItemLogStorage | EtcdLogStorage,
+        replicas: Replicas,
         presence: Presence,
         clock: ServiceClock,
         timeout_seconds: float,
@@ -123,7 +96,7 @@ class RoundTrialLogs:
         self._round = active_round
         self._windows = active_round.index.report_windows
         self._prefix = f"{TRIAL_LOG_PREFIX}{active_round.index.plan.id}-"
-        self._storage = storage
+        self._replicas = replicas
         self._presence = presence
         self._clock = clock
         self._timeout_seconds = timeout_seconds
@@ -166,7 +139,8 @@ class RoundTrialLogs:
         return EncodedTrialLogs({loop_id: data for loop_id in loop_ids if (data := self._logs.get(loop_id))})
 
     async def _save_log(self, loop_id: str, data: bytes) -> None:
-        await self._storage.save_log(self._prefix + loop_id, data, self._round.retained_guard)
+        bundle = build_bundle(self._prefix + loop_id, [data])
+        await self._replicas.save_bundle(BundleWrite(bundle, self._round.retained_guard))
         self._logs[loop_id] = data
 
     async def _load_logs(self, loop_ids: list[str], since: float) -> None:
@@ -182,8 +156,9 @@ class RoundTrialLogs:
                 loop_ids, now = list(dict.fromkeys([*loop_ids, *others])), self._clock.get_time()
                 for loop_id in loop_ids:
                     self._requested_ids.pop(loop_id, None)
-                logs = await self._storage.load_logs(
+                bundles = await self._replicas.find_bundles(
                     [self._prefix + x for x in loop_ids if x not in self._logs]
                 )
                 read_times.update(dict.fromkeys(loop_ids, now))
-                self._logs.update((key.removeprefix(self._prefix), data) for key, data in logs.items())
+                for key, bundle in bundles.items():
+                    self._logs[key.removeprefix(self._prefix)] = bundle.list_items()[0]

@@ -12,7 +12,6 @@ from vantra.coordinator.membership.epochs import EpochCache
 from vantra.coordinator.tasks import RunBlocking
 from vantra.store.chunks import inline_chunks
 from vantra.store.fleets import FLEET_HEAD_KEY
-from vantra.store.format import FORMAT_KEY, FORMAT_VALUE
 from vantra.store.interface import Change, CompactedError, Compare, Delete, Entry, Store, StoreError
 from vantra.store.receiver_states import ROOT_PREFIX
 from vantra.store.receivers import RECEIVER_PREFIX, list_key_groups
@@ -24,7 +23,7 @@ INTERVAL_SECONDS = 1  # Event-loop time.
 UNPINNED_INTERVAL_COUNT = 10
 CHANGES_PER_READ = 32
 
-# Every save of format 2 writes its receiver's root, which is the smallest of its values.
+# Every save writes its receiver's root, which is the smallest of its values.
 _WATCHED_PREFIXES = (ROOT_PREFIX, FLEET_HEAD_KEY)
 
 
@@ -65,13 +64,10 @@ class UndoRecorder:
             with suppress(StoreError):
                 page = await self._store.get_range(CURSOR_PIN_KEY)
                 revisions.append(page.revision)
-                format_entry = None
                 if page.entries:
                     await self._expire_pin(page.entries[0])
-                    format_entry = await self._store.get(FORMAT_KEY)
                 for queue in queues:
-                    if format_entry and format_entry.value == FORMAT_VALUE:
-                        _discard_changes(queue, format_entry.revision)
+                    if page.entries:
                         await self._record_changes(queue)
                     else:
                         _discard_changes(queue, revisions[0])

@@ -22,7 +22,6 @@ from vantra.coordinator.tasks import Observable
 from vantra.coordinator.timing import CoordinatorTiming
 from vantra.leasing.tokens import Epoch, create_epoch
 from vantra.store.codec import Codec, Record, SkipCorruptRecord
-from vantra.store.format import EXTENDED_FORMAT_KEY, FORMAT_KEY
 from vantra.store.interface import Compare, Delete, Put, Store, StoreError, StoreFullError
 from vantra.store.mirror import Mirror, decode_optional
 
@@ -60,24 +59,11 @@ class Heartbeat(msgspec.Struct, frozen=True, array_like=True):
     unix_time: float
     role: CoordinatorRole = CoordinatorRole.COMBINED
     node_name: str = ""
-    format_version: int = 1  # The newest stored format that the node can use.
-    has_extended_format: bool = False  # See `EXTENDED_FORMAT_KEY`.
 
 
 TIME_CODEC = Codec(TimeRecord)
 EPOCH_CODEC = Codec(Epoch)
 _HEARTBEAT_CODEC = Codec(Heartbeat)
-
-
-async def may_run_earlier_release(store: Store) -> bool:
-    """Return whether a node without the extended format runs, or may return."""
-    format_entry, extension_entry = await store.get_many([FORMAT_KEY, EXTENDED_FORMAT_KEY])
-    if format_entry and not extension_entry:
-        return True
-    heartbeats = (
-        decode_optional(x, _HEARTBEAT_CODEC.decode) for x in (await store.get_range(NODE_PREFIX)).entries
-    )
-    return any(heartbeat and not heartbeat.has_extended_format for heartbeat in heartbeats)
 
 
 def _decode_state(key: str, value: bytes, codec: Codec[Record]) -> Record | None:
@@ -150,8 +136,6 @@ class Election(Observable[[]]):
             clock.get_unix_time(),
             self._role,
             self._wall_clock_vote.node_name,
-            format_version=2,
-            has_extended_format=True,
         )
         return Put(NODE_PREFIX + self.node, _HEARTBEAT_CODEC.encode(heartbeat))
 

@@ -55,6 +55,10 @@ def _validate_hello(hello: Hello, authorized_loop: str | None) -> None:
         raise InvalidMessageError(
             f"loop={hello.loop!r} does not match the credential of loop {authorized_loop!r}"
         )
+    if hello.is_outdated:
+        raise InvalidMessageError(
+            f"the agent of loop={hello.loop!r} is older than release 0.4.0: upgrade its vantra package"
+        )
     if not 0 < len(hello.incarnation) <= MAX_INCARNATION_LENGTH:
         raise InvalidMessageError(
             f"incarnation must have 1 to {MAX_INCARNATION_LENGTH} characters, got {len(hello.incarnation)}"

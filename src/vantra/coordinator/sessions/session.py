@@ -30,7 +30,6 @@ from vantra.coordinator.safety.leases import Leases
 from vantra.coordinator.safety.quarantines import Quarantines
 from vantra.coordinator.safety.stops import Stops
 from vantra.coordinator.scale import LARGE_LOOP_COUNT
-from vantra.coordinator.sessions.compatibility import downgrade_configuration, expand_probes
 from vantra.coordinator.statistics import Statistics
 from vantra.coordinator.tasks import RequestTasks, retry_store_errors
 from vantra.coordinator.timing import CoordinatorTiming
@@ -93,6 +92,13 @@ class SessionServices:
     monitors: WeakValueDictionary[str, GuardrailMonitor] = field(default_factory=WeakValueDictionary)
 
 
+def _expand_probes(loop: Loop) -> Loop:
+    """Return `loop` with its probes listed, unless they are only all parameters high and all low."""
+    probes = loop.list_probes()
+    is_implied = probes == (dict.fromkeys(loop.parameters, "high"), dict.fromkeys(loop.parameters, "low"))
+    return loop if is_implied else replace(loop, probes=probes)
+
+
 class Session:
     """The state after a valid `Hello`. Until `configure` is called, it only delivers stops."""
 
@@ -122,9 +128,7 @@ class Session:
         """Send the loop's configuration if it is new. The first call starts the service."""
         previous, services = self.welcome, self._services
         # No agent uses the groups, whose ids can exceed the size of a frame.
-        loop, settings = expand_probes(loop), replace(topology.settings, exclusion_groups=())
-        if not self.hello.feature_level:
-            loop, settings = downgrade_configuration(loop, settings)
+        loop, settings = _expand_probes(loop), replace(topology.settings, exclusion_groups=())
         if previous and (previous.loop, previous.settings) == (loop, settings):
             return
         delay_seconds = compute_acquire_delay(loop.id, topology, services.clock.speed)

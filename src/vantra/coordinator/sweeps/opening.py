@@ -5,17 +5,13 @@ and the leader finally opens whatever is left, so a node may fail after its clai
 """
 
 import asyncio
-import functools
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from contextlib import aclosing
 from dataclasses import dataclass
 from typing import TypeVar
 
 from vantra.coordinator.fleet_registry import FleetRegistry
-from vantra.coordinator.membership.election import may_run_earlier_release
 from vantra.detection.receiver import open_pairs, summarize_demand
-from vantra.detection.reconfiguration import discard_further_probes
-from vantra.fleet.probes import MAX_SINGLE_PARAMETER_COUNT
 from vantra.fleet.topology import Topology
 from vantra.protocol.sweeps import Sweep, SweepState
 from vantra.protocol.verdicts import ReceiverState
@@ -39,13 +35,6 @@ async def _gather_results(calls: Iterable[Awaitable[_Result]]) -> list[_Result]:
     futures = [asyncio.ensure_future(call) for call in calls]
     await asyncio.gather(*futures, return_exceptions=True)
     return [future.result() for future in futures]
-
-
-@functools.lru_cache(maxsize=1)
-def _count_initial_probes(topology: Topology) -> dict[str, int]:
-    """Return the counts of the senders that have probes which an earlier release cannot plan."""
-    loops = (x for x in topology.loops.values() if len(x.parameters) > MAX_SINGLE_PARAMETER_COUNT)
-    return {x.id: count for x in loops if (count := x.count_initial_probes()) < x.probe_count}
 
 
 @dataclass(frozen=True)
@@ -99,13 +88,9 @@ class ReceiverUpdater:
         A request costs more than a transform, so all saves take each step together, and share its requests.
         """
         writes: list[tuple[StoredReceiver, ReceiverWrite]] = []
-        probe_counts = _count_initial_probes(topology)
-        is_limited = bool(probe_counts) and await may_run_earlier_release(self.receivers.store)
         for stored in await self.receivers.load_receivers(receiver_ids):
             old_state = stored.state and restart_recovered_pairs(topology, stored.state)
             if (state := transform(stored.receiver, old_state)) is not None:
-                if is_limited and state.evidence:
-                    state = discard_further_probes(state, probe_counts)
                 demand = summarize_demand(topology, state) if stored.receiver in topology.loops else None
                 writes.append((stored, prepare_write(stored.state, state, demand, (), stored.encoded)))
                 await asyncio.sleep(0)

@@ -41,7 +41,6 @@ from vantra.protocol.sweeps import (
 )
 from vantra.protocol.verdicts import DAY_SECONDS
 from vantra.protocol.views import HeldLoop
-from vantra.store.format import has_current_format
 from vantra.store.history import HistoryRepository
 from vantra.store.interface import Compare, Delete, Put, Store, StoreError, StoreFullError
 from vantra.store.mirror import RETRY_SECONDS, follow_prefix
@@ -202,7 +201,7 @@ class SweepService:
                 _validate_deadline(fleet.topology, deadline_seconds)
             limits = await self._run_blocking(convert_plan, fleet.topology, plan) if plan else None
             now = self._clock.get_time()
-            await self._check_measurement_hours(control.policy, measurement_hours)
+            validate_measurement_hours(control.policy, measurement_hours, self._clock.get_time())
             if active:
                 progress, _ = await self.repository.load_progress()
                 control = replace(control, replaced_sweep=_cancel_sweep(active, progress, now))
@@ -289,7 +288,7 @@ class SweepService:
             control, guard = await self.repository.load_control()
             if (sweep := control.active_sweep) is None:
                 now = self._clock.get_time()
-                await self._check_measurement_hours(control.policy, measurement_hours)
+                validate_measurement_hours(control.policy, measurement_hours, self._clock.get_time())
                 control = build_started_control(
                     control, fleet, now, actor, scope, False, deadline_seconds, measurement_hours
                 )
@@ -343,7 +342,7 @@ class SweepService:
                 validate_measurement_hours(policy, control.active_sweep.measurement_hours, now)
             if policy.measurement_hours == ():
                 policy = replace(policy, measurement_hours=msgspec.UNSET)
-            await self._check_measurement_hours(policy, policy.measurement_hours or ())
+            validate_measurement_hours(policy, policy.measurement_hours or (), self._clock.get_time())
             if policy.deadline_seconds is not msgspec.UNSET:
                 _validate_deadline(topology, policy.deadline_seconds)
             if (policy.schedule, policy.timezone) != (previous.schedule, previous.timezone):
@@ -415,11 +414,6 @@ class SweepService:
             for hold in self._list_current_holds(active_round, now)
         ]
         return sorted(held_loops, key=lambda held_loop: held_loop.loop)
-
-    async def _check_measurement_hours(self, policy: SweepPolicy, hours: tuple[DailyInterval, ...]) -> None:
-        validate_measurement_hours(policy, hours, self._clock.get_time())
-        if hours and not await has_current_format(self._store):
-            raise ConflictError("measurement_hours can be set only once every node has been upgraded")
 
     def _list_current_holds(self, active_round: ActiveRound, now: float) -> list[Hold]:
         topology = active_round.index.topology

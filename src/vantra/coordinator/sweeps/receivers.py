@@ -7,7 +7,6 @@ from collections.abc import Collection, Mapping, Sequence
 import msgspec
 from msgspec.structs import replace
 
-from vantra.coordinator.membership.election import may_run_earlier_release
 from vantra.coordinator.sweeps.context import ClusterState
 from vantra.coordinator.sweeps.opening import ReceiverUpdater, Transform
 from vantra.detection.receiver import abandon_pairs, apply_lag_policies, open_pairs, resume_pairs
@@ -111,7 +110,7 @@ class SweepReceivers:
         )
 
     async def update_hold_caps(self, topology: Topology) -> None:
-        """Give each open receiver the cap of its agent, unless a node of an earlier release could drop it."""
+        """Give each open receiver the cap of its agent."""
         presence, caps = self._cluster.presence, {}
         for loop_id, demand in self.select_open_demands(topology).items():
             seconds = presence.get_max_hold_seconds(loop_id)
@@ -120,7 +119,7 @@ class SweepReceivers:
             )
             if cap != demand.max_hold_seconds and presence.is_online(loop_id):
                 caps[loop_id] = cap
-        if caps and not await may_run_earlier_release(self._cluster.store):
+        if caps:
             await self.update_receivers(
                 topology, list(caps), lambda x, state: state and apply_hold_cap(topology, state, caps[x])
             )
