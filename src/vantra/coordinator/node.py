@@ -8,6 +8,7 @@ from urllib.parse import quote
 
 from vantra.clock import Clock
 from vantra.coordinator.analysis.analyzer import Analyzer
+from vantra.coordinator.analysis.child import Detector
 from vantra.coordinator.analysis.observations import ObservationRouter
 from vantra.coordinator.analysis.outcomes import Outcomes
 from vantra.coordinator.analysis.process import AnalysisProcess
@@ -83,6 +84,7 @@ class Coordinator:
         peer_transport: PeerTransport | None = None,
         item_store: ItemStore | None = None,
         undo_log: UndoLog | None = None,
+        detector: Detector | None = None,
     ) -> None:
         """Create a coordinator, which does nothing until `run` is called.
 
@@ -212,6 +214,7 @@ class Coordinator:
                 run_blocking,
                 timing,
                 None if role is CoordinatorRole.PLANNER else analysis_process,
+                detector,
             ),
         )
         self._maintenance = Maintenance(store, plans, self.leases, self.quarantines, service_clock)

@@ -12,7 +12,7 @@ from functools import partial
 import msgspec
 from msgspec.structs import replace
 
-from vantra.coordinator.analysis.child import EncodedAnalysis, HoldInputs, analyze_stored_hold
+from vantra.coordinator.analysis.child import Detector, EncodedAnalysis, HoldInputs, analyze_stored_hold
 from vantra.coordinator.analysis.node_slots import NodeSlots
 from vantra.coordinator.analysis.outcomes import HoldReport, build_report_put
 from vantra.coordinator.analysis.process import AnalysisProcess
@@ -58,7 +58,9 @@ class Analyzer:
         run_blocking: RunBlocking,
         timing: CoordinatorTiming,
         process: AnalysisProcess | None,
+        detector: Detector | None = None,
     ) -> None:
+        """`process` runs only the default detector, so it is not used if `detector` is given."""
         self._store = BatchingStore(store, concurrency=2)
         self._receivers = ReceiverRepository(self._store, bundles)
         self._peers = peers
@@ -69,7 +71,8 @@ class Analyzer:
         self._run_blocking = run_blocking
         self._retry = partial(retry_store_errors, retry_seconds=timing.retry_seconds)
         self._timing = timing
-        self._process = process
+        self._process = None if detector else process
+        self._detector = detector
         self._analysis_lock = asyncio.Lock()
         self._save_limit = asyncio.Semaphore(MAX_CONCURRENT_SAVES)
         # Each request takes the next free connection, so a node's workers get as much as they complete.
@@ -180,7 +183,9 @@ class Analyzer:
             return analysis
         async with self._analysis_lock:
             try:
-                return await self._run_blocking(analyze_stored_hold, state, observation, context)
+                return await self._run_blocking(
+                    analyze_stored_hold, state, observation, context, self._detector
+                )
             except Exception as error:
                 description = (
                     f"the service's detector failed with {type(error).__name__} (see the node's log)"

@@ -9,7 +9,7 @@ import itertools
 import multiprocessing
 import os
 import sys
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from enum import StrEnum
 from multiprocessing.connection import Connection
@@ -20,13 +20,14 @@ from threadpoolctl import threadpool_limits
 
 from vantra.coordinator.analysis.trial_logs import EncodedTrialLogs
 from vantra.coordinator.child_process import bind_to_parent
-from vantra.detection.analysis import HoldContext, analyze_hold, compile_detector
+from vantra.detection.analysis import HoldAnalysis, HoldContext, analyze_hold, compile_detector
 from vantra.experiment.round_index import RoundIndex
 from vantra.fleet.model import Fleet
 from vantra.fleet.sharing import share_equal_values
 from vantra.fleet.topology import ProbeChange, Topology, UnitChange
 from vantra.protocol.records import Lease, Observation, VoidReason
 from vantra.protocol.rounds import RoundPlan
+from vantra.protocol.verdicts import ReceiverState
 from vantra.store.receiver_recovery import restart_recovered_pairs
 from vantra.store.receiver_states import EncodedState, decode_state
 from vantra.store.receivers import ReceiverWrite, prepare_write
@@ -37,6 +38,8 @@ NICENESS = 10
 MMAP_THRESHOLD_BYTES = 16 * 2**20
 
 AnalysisArguments = tuple[EncodedState, Observation, HoldContext]
+# Replaces `analyze_hold`. It must be a pure function, because any node may repeat an analysis.
+Detector = Callable[[ReceiverState, Observation, HoldContext], HoldAnalysis]
 
 
 class HoldInputs(msgspec.Struct, frozen=True, array_like=True):
@@ -63,11 +66,11 @@ class EncodedAnalysis(msgspec.Struct, frozen=True, array_like=True):
 
 
 def analyze_stored_hold(
-    encoded: EncodedState, observation: Observation, context: HoldContext
+    encoded: EncodedState, observation: Observation, context: HoldContext, detector: Detector | None = None
 ) -> EncodedAnalysis:
     """Like `analyze_hold`, from and to the stored form, so that the event loop handles only bytes."""
     state = decode_state(encoded)
-    analysis = analyze_hold(
+    analysis = (detector or analyze_hold)(
         restart_recovered_pairs(context.round_index.topology, state), observation, context
     )
     if analysis.state == state:

@@ -29,9 +29,14 @@ class ScheduleResult:
     history: History
 
 
-def run_schedule(schedule: FaultSchedule) -> ScheduleResult:
+def run_schedule(schedule: FaultSchedule, *, uses_scripted_detector: bool = False) -> ScheduleResult:
     """Sweep the schedule's fleet under its faults. Raises `SimulationError` if a service fails."""
-    deployment = Deployment(schedule.scenario, schedule.seed, node_count=schedule.node_count)
+    deployment = Deployment(
+        schedule.scenario,
+        schedule.seed,
+        node_count=schedule.node_count,
+        uses_scripted_detector=uses_scripted_detector,
+    )
     history = History(deployment)
     sweep = run_strictly(deployment.event_loop, _run_sweep(schedule, deployment, history))
     return check_history(schedule, history, sweep)

@@ -18,6 +18,7 @@ from vantra.protocol.views import VerdictRow
 from vantra.simulation.plant import Plant
 from vantra.simulation.run_record import ActuationRow
 from vantra.simulation.scenario import FaultKind, FaultTarget, Scenario
+from vantra.simulation.scripted_detector import ScriptedDetector
 from vantra.simulation.virtual.analysis_pool import MAX_CHILD_COUNT, AnalysisPool
 from vantra.simulation.virtual.analysis_process import VirtualAnalysisProcess
 from vantra.simulation.virtual.event_loop import MAX_SILENT_SECONDS, SimulationError, VirtualEventLoop
@@ -51,6 +52,7 @@ class Deployment:
         previous: StoreSnapshot | None = None,
         node_count: int = 3,
         timing: CoordinatorTiming = SIMULATED_TIMING,
+        uses_scripted_detector: bool = False,
     ) -> None:
         self.scenario = scenario
         self.event_loop = VirtualEventLoop()
@@ -76,10 +78,11 @@ class Deployment:
             raise SimulationError(f"the loop id {reserved_ids[0]!r} is reserved for a simulated node")
         self.hosts.update(self.loops)
         self._analysis_pool: AnalysisPool | None = None
-        if len(scenario.fleet.loops) >= VirtualAnalysisProcess.min_loop_count:
+        detector = ScriptedDetector(scenario.plant).analyze_hold if uses_scripted_detector else None
+        if not detector and len(scenario.fleet.loops) >= VirtualAnalysisProcess.min_loop_count:
             self._analysis_pool = AnalysisPool(min(count_cores(), MAX_CHILD_COUNT))
         for node in self.nodes:
-            node.analysis_pool = self._analysis_pool
+            node.analysis_pool, node.detector = self._analysis_pool, detector
 
     def close(self) -> None:
         """End the child processes."""

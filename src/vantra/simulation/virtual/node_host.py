@@ -3,6 +3,7 @@
 import random
 from collections.abc import Callable, Mapping
 
+from vantra.coordinator.analysis.child import Detector
 from vantra.coordinator.node import Coordinator
 from vantra.coordinator.safety.stop_storage import MemoryStopStorage
 from vantra.coordinator.timing import CoordinatorTiming
@@ -23,6 +24,7 @@ class NodeHost(Host):
     coordinator: Coordinator
     cluster_nodes: Mapping[str, "NodeHost"]  # By id, with this one.
     analysis_pool: AnalysisPool | None = None
+    detector: Detector | None = None
 
     def __init__(
         self, store: StoreCluster, index: int, seed: int, unix_offset: float, timing: CoordinatorTiming
@@ -63,5 +65,6 @@ class NodeHost(Host):
                 self._store.network, self.process, self.cluster_nodes, self._peer_rng
             ),
             item_store=self.item_store,
+            detector=self.detector,
         )
         await self.coordinator.run()

@@ -76,6 +76,7 @@ def run_simulation(
     on_progress: Callable[[float, Sweep], object] | None = None,
     batches_reads: bool = True,
     diagnosis: DiagnosisRequest | None = None,
+    uses_scripted_detector: bool = False,
 ) -> SimulationResult:
     """Map `scenario`, as the next scheduled sweep after `previous` if given. Raises `SimulationError`.
 
@@ -83,7 +84,7 @@ def run_simulation(
     """
     if previous:
         seed += previous.revision << 64  # A later sweep never replays the noise of an earlier one.
-    deployment = Deployment(scenario, seed, previous=previous)
+    deployment = Deployment(scenario, seed, previous=previous, uses_scripted_detector=uses_scripted_detector)
     for host in deployment.loops.values():
         host.batches_reads = batches_reads
 
