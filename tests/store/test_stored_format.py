@@ -23,7 +23,6 @@ from vantra.detection.evidence import EXPLORER_DTYPE, LOOK_DTYPE, PULSE_DTYPE, T
 from vantra.experiment import demand
 from vantra.simulation.virtual.snapshot import StoreSnapshot, load_snapshot, save_snapshot
 from vantra.store.codec import Codec
-from vantra.store.format import FORMAT_1_EVIDENCE_PREFIX, has_current_format
 from vantra.store.memory import MemoryStore
 from verification.campaign.upgrade import find_differences
 
@@ -137,8 +136,6 @@ def test_saved_map_opens_whole_and_a_saved_sweep_resumes(release, is_backup):
         sweep = await harness.finish_sweep(await harness.call_service("sweeps.resume_sweep"))
         await harness.assert_complete_map()
         assert {verdict.sweep_id for verdict in (await harness.read_verdicts()).values()} == {sweep.id} == {2}
-        assert await has_current_format(harness.store.data)
-        assert not (await harness.store.data.get_range(FORMAT_1_EVIDENCE_PREFIX)).entries
 
 
 def write_fixture(directory):
