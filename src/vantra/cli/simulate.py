@@ -7,6 +7,7 @@ from typing import Annotated
 import typer
 
 from vantra.cli.errors import CommandError
+from vantra.cli.held_time import print_held_hours
 from vantra.cli.output import print_fields, print_json
 from vantra.cli.scenario import JsonOption, ScenarioArgument, report_score
 
@@ -32,6 +33,7 @@ def simulate_sweep(
 ) -> None:
     """Map a scenario in virtual time with the real agent and coordinator code, and score the result."""
     gc.disable()  # The imports create no garbage.
+    import msgspec
     from rich.console import Console
     from rich.progress import Progress
 
@@ -82,7 +84,15 @@ def simulate_sweep(
     gc.freeze()  # The process is about to exit, and each full collection of the deployment takes seconds.
     result.save_files(output_directory)
     if result.limits is None:
-        report_score(score_run(scenario, result.build_record()), as_json)
+        map_score, hours = (
+            score_run(scenario, result.build_record()),
+            result.sweep.progress.held_hours_by_rule,
+        )
+        if as_json:
+            print_json(msgspec.to_builtins(map_score) | {"held_hours_by_rule": hours})
+        else:
+            report_score(map_score)
+            print_held_hours(hours)
     else:
         score = score_limits(scenario, result.build_record(), result.limits)._asdict()
         (print_json if as_json else print_fields)(score)

@@ -10,6 +10,7 @@ import typer
 
 from vantra.cli.connection import Session, connect_command
 from vantra.cli.errors import CommandError
+from vantra.cli.held_time import print_held_hours
 from vantra.cli.output import (
     escape_text,
     format_duration,
@@ -98,6 +99,7 @@ def _print_obstacles(sweep: dict[str, Any]) -> None:
 
 def _print_sweep(sweep: dict[str, Any]) -> None:
     print_fields(_describe_sweep(sweep))
+    print_held_hours(sweep["progress"]["held_hours_by_rule"])
     _print_obstacles(sweep)
 
 

@@ -1,5 +1,7 @@
 """Plans. Times are service time: plant seconds on the clock that the coordinators share."""
 
+from enum import StrEnum
+
 import msgspec
 
 from vantra.fleet.model import Loop, Settings
@@ -11,6 +13,23 @@ MIN_OBSERVATION_TIMEOUT_TRIALS = 4.0
 MAX_OBSERVATION_TIMEOUT_TRIALS = 20.0
 # A round waits half of the rest for its reports, which leaves as long again for their analyses.
 OBSERVATION_TIMEOUT_REST_FRACTION = 0.25
+
+# By `RuleId.label` or `NO_RULE`, and then by `HoldRole`. The keys are text, so a record outlasts its rules.
+HeldTime = dict[str, dict[str, float]]
+NO_RULE = "none"
+
+
+class HoldRole(StrEnum):
+    """Why a loop holds. Time that has several roles counts for the first."""
+
+    RECEIVER = "receiver"  # It reads its channels during a push, or in the reference windows around one.
+    SENDER = "sender"
+    SETTLING = "settling"  # It waits for the effects of its exploration to end, which includes washouts.
+    NOISY_NEIGHBOR = "noisy_neighbor"  # Its exploration would disturb a receiver.
+    BYSTANDER = "bystander"  # It could relay a train.
+    IDLE = "idle"  # It is between two of its jobs.
+    HANDOVER = "handover"  # Its agent takes over from the tuner, or hands back.
+    UNKNOWN = "unknown"
 
 
 def compute_observation_timeout(settings: Settings) -> float:
@@ -127,6 +146,7 @@ class RoundPlan(msgspec.Struct, frozen=True):
     end: float
     holds: tuple[Hold, ...]
     experiments: tuple[Experiment, ...]
+    planned_seconds: HeldTime = {}  # Of all holds together.
 
     @property
     def is_diagnosis(self) -> bool:

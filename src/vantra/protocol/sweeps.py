@@ -8,6 +8,7 @@ import msgspec
 from vantra.fleet.model import Fleet
 from vantra.protocol.diagnoses import DiagnosisRequest
 from vantra.protocol.records import VoidReason
+from vantra.protocol.rounds import HeldTime
 from vantra.protocol.verdicts import UndecidedReason
 
 Weekday = Literal["monday", "tuesday", "wednesday", "thursday", "friday", "saturday", "sunday"]
@@ -205,6 +206,7 @@ class SweepProgress(msgspec.Struct, frozen=True):
     overdue_count: int = 0  # Pairs of `undecided_count` that did not fit the deadline.
     awaited_time: float | None = None  # The earliest time of day for which a component waits.
     stopped_resources: tuple[str, ...] = ()  # If `is_stopped`: the first few, or none for the whole fleet.
+    held_hours_by_rule: HeldTime = msgspec.field(default_factory=dict)  # It adds up to `held_loop_hours`.
 
 
 class Sweep(msgspec.Struct, frozen=True):

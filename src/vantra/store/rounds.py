@@ -7,7 +7,7 @@ from contextlib import nullcontext
 import msgspec
 
 from vantra.planning.sweeps.ledger import RoundUsage
-from vantra.protocol.rounds import Experiment, Hold, RoundPlan
+from vantra.protocol.rounds import Experiment, HeldTime, Hold, RoundPlan
 from vantra.store.chunks import list_chunked_deletes, load_chunked, resolve_chunked, save_chunked
 from vantra.store.codec import Codec, Record, SkipCorruptRecord
 from vantra.store.interface import Compare, Delete, Entry, Put, Store
@@ -44,6 +44,7 @@ class _SplitPlan(msgspec.Struct):
     end: float
     holds: list[msgspec.Raw]
     experiments: list[msgspec.Raw]
+    planned_seconds: HeldTime = {}
 
 
 async def decode_plan(data: bytes) -> RoundPlan:
@@ -51,7 +52,7 @@ async def decode_plan(data: bytes) -> RoundPlan:
     plan = Codec(_SplitPlan).decode(data)
     holds = await _decode_items(plan.holds, Hold)
     experiments = await _decode_items(plan.experiments, Experiment)
-    return RoundPlan(plan.id, plan.sweep_id, plan.start, plan.end, holds, experiments)
+    return RoundPlan(plan.id, plan.sweep_id, plan.start, plan.end, holds, experiments, plan.planned_seconds)
 
 
 async def _decode_items(encoded_items: list[msgspec.Raw], item_type: type[Record]) -> tuple[Record, ...]:

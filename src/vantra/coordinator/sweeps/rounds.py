@@ -160,6 +160,7 @@ class SweepRounds:
             outcome.receiver_voids,
             tuple(sorted({x for hold in plan.holds for x in hold.unavailable_loops})),
             outcome.voided_push_ends if has_guardrails else {},
+            plan.planned_seconds,
         )
         if await self._repository.finish_round(usage, [self._fence, active_round.retained_guard]) is None:
             usage = require_commit(await self._repository.load_usage(plan.id))

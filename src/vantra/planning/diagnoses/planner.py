@@ -17,7 +17,7 @@ from vantra.planning.diagnoses.jobs import Job, compute_cap_cells, size_job
 from vantra.planning.rounds.demand import RoundDemand
 from vantra.planning.rounds.fleet import FleetArrays
 from vantra.planning.rounds.request import LoopConstraint, RoundRequest
-from vantra.protocol.rounds import EXPLICIT_PROBE_INDEX, Experiment, Hold, Pulse, RoundPlan
+from vantra.protocol.rounds import EXPLICIT_PROBE_INDEX, Experiment, Hold, HoldRole, Pulse, RoundPlan
 
 ROUND_LENGTH_CAPS = 3  # A round lasts at most this many times the longest hold.
 MAX_PLAIN_VOID_FRACTION = 0.05
@@ -222,4 +222,5 @@ class DiagnosisPlanner:
             max(hold.end for hold in holds),
             holds,
             tuple(sorted(experiments, key=lambda experiment: experiment.start)),
+            {"diagnosis": {HoldRole.UNKNOWN: sum(hold.end - hold.start for hold in holds)}},
         )

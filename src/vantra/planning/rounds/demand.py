@@ -71,6 +71,7 @@ class Requests(NamedTuple):
     resources: IntArray  # One through which the sender reaches the channel.
     is_carried: NDArray[np.bool_]  # An earlier sweep left the pair open, and it comes first.
     washout_cells: IntArray  # For which the sender and the receiver hold before the sender's first pulse.
+    rule_ids: NDArray[np.uint8]
 
     @property
     def probe_keys(self) -> IntArray:
@@ -343,6 +344,7 @@ class RoundDemand:
             _find_shared_resources(fleet.locks, fleet.channel_resources, senders, channels),
             is_carried[pairs],
             washouts,
+            rows["rule_id"].copy(),
         )
 
     def _compute_washout_limits(

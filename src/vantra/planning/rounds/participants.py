@@ -10,6 +10,7 @@ from vantra.planning.rounds.arrays import IntArray, gather_rows, reduce_groups, 
 from vantra.planning.rounds.demand import Requests, RoundDemand
 from vantra.planning.rounds.fleet import FleetArrays
 from vantra.planning.rounds.jobs import Jobs, compute_settling_cells, compute_tail_limits
+from vantra.protocol.rounds import HoldRole
 
 # Readings that show the latest response of the detection contract.
 LATE_READING_COUNT = 3
@@ -28,6 +29,21 @@ class Participants(NamedTuple):
 
     def select_rows(self, selection: NDArray[np.bool_] | IntArray) -> "Participants":
         return Participants._make(column[selection] for column in self)
+
+
+class RoleParticipants(NamedTuple):
+    """The loops that hold in one role. A job and a loop have a row for each request that needs them."""
+
+    role: HoldRole
+    participants: Participants
+    rule_ids: NDArray[np.uint8]
+    settling_cells: IntArray  # The first part of `participants.befores`.
+
+    def select_rows(self, selection: NDArray[np.bool_]) -> "RoleParticipants":
+        participants = self.participants.select_rows(selection)
+        return RoleParticipants(
+            self.role, participants, self.rule_ids[selection], self.settling_cells[selection]
+        )
 
 
 def _find_feasible_jobs(demand: RoundDemand, jobs: Jobs, served_jobs: IntArray) -> NDArray[np.bool_]:
@@ -109,9 +125,17 @@ def _merge_participants(fleet: FleetArrays, demand: RoundDemand, parts: list[Par
     return merged.select_rows(np.sort(np.lexsort((first_rows, jobs))[ranks < fleet.held_limit]))
 
 
-def list_participants(
+def _find_sender_rules(requests: Requests, request_jobs: IntArray, job_count: int) -> NDArray[np.uint8]:
+    """Return each job's first rule. A washout prolongs all jobs of its sender, so its rule has precedence."""
+    last = np.iinfo(np.uint8).max
+    ranks = requests.rule_ids + (last + 1) * (requests.washout_cells == 0)
+    ranks = reduce_groups(np.minimum, request_jobs, ranks, np.full(job_count, 2 * last + 1))
+    return np.asarray(ranks % (last + 1), np.uint8)
+
+
+def list_roles(
     fleet: FleetArrays, demand: RoundDemand, requests: Requests, request_jobs: IntArray, jobs: Jobs
-) -> Participants:
+) -> list[RoleParticipants]:
     """Return each feasible job's sender, its receivers, and the neighbors that must hold for them."""
     caps, lengths = demand.cap_cells, jobs.lengths[request_jobs]
     settling = compute_settling_cells(demand, requests)
@@ -138,11 +162,24 @@ def list_participants(
     )
     screened = references._replace(befores=references.befores - extensions)
     screened = screened.select_rows(is_served & (requests.cell_counts == 0))
-    senders = _list_senders(fleet, caps, jobs, screened, requests.compute_sender_washouts(len(caps)))
+    washouts = requests.compute_sender_washouts(len(caps))
+    senders = _list_senders(fleet, caps, jobs, screened, washouts)
     is_held = is_served[rows] & (caps[loops] > lengths[rows])
-    parts = [
-        senders.select_rows(is_feasible),
-        receivers.select_rows(is_served),
-        neighbors.select_rows(is_held),
+    is_noisy = np.repeat([False, True, False], [len(required), len(noisy), len(relays)])
+    sender_rules = _find_sender_rules(requests, request_jobs, len(jobs.senders))
+    bystanders = RoleParticipants(HoldRole.BYSTANDER, neighbors, requests.rule_ids[rows], np.zeros_like(rows))
+    roles = [
+        (RoleParticipants(HoldRole.SENDER, senders, sender_rules, washouts[jobs.senders]), is_feasible),
+        (RoleParticipants(HoldRole.RECEIVER, receivers, requests.rule_ids, settling + extensions), is_served),
+        (bystanders._replace(role=HoldRole.NOISY_NEIGHBOR), is_held & is_noisy),
+        (bystanders, is_held & ~is_noisy),
     ]
-    return _merge_participants(fleet, demand, parts)
+    return [role.select_rows(is_selected) for role, is_selected in roles]
+
+
+def list_participants(
+    fleet: FleetArrays, demand: RoundDemand, requests: Requests, request_jobs: IntArray, jobs: Jobs
+) -> Participants:
+    """Return one row for each job and each loop that has a role in it."""
+    roles = list_roles(fleet, demand, requests, request_jobs, jobs)
+    return _merge_participants(fleet, demand, [role.participants for role in roles])

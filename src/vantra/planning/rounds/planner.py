@@ -11,6 +11,7 @@ from vantra.detection.receiver import open_pairs, summarize_demand
 from vantra.fleet.model import Channel, Fleet, Loop, Parameter, Resource
 from vantra.fleet.topology import Topology
 from vantra.leasing.rules import iterate_free_indexes
+from vantra.planning.rounds.account import attribute_held_time
 from vantra.planning.rounds.admission import admit_requests
 from vantra.planning.rounds.arrays import IntArray, gather_rows, reduce_groups
 from vantra.planning.rounds.demand import Requests, RoundDemand
@@ -99,9 +100,9 @@ class RoundPlanner:
             for loop, (start, end) in zip(loops.tolist(), times.tolist(), strict=True)
         )
         experiments = build_experiments(fleet, request, jobs, experiment_ids, schedule.starts, origin, rng)
-        return RoundPlan(
-            request.round_id, request.sweep_id, float(times.min()), float(times.max()), holds, experiments
-        )
+        seconds = attribute_held_time(fleet, demand, requests, request_jobs, jobs, schedule)
+        start, end = float(times.min()), float(times.max())
+        return RoundPlan(request.round_id, request.sweep_id, start, end, holds, experiments, seconds)
 
     def _list_covariates(
         self, demand: RoundDemand, requests: Requests, holds: IntArray

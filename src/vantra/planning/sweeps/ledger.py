@@ -9,7 +9,9 @@ import msgspec
 
 from vantra.experiment.round_index import RoundIndex
 from vantra.fleet.model import Loop, Settings
+from vantra.planning.sweeps.held_time import add_held_hours
 from vantra.protocol.records import VoidReason
+from vantra.protocol.rounds import HeldTime
 from vantra.protocol.sweeps import LoopCost, SweepProgress
 
 DAY_SECONDS = 24 * 3600.0
@@ -47,6 +49,7 @@ class RoundUsage(msgspec.Struct, frozen=True):
     unavailable_loops: tuple[str, ...] = ()  # Those that any hold names.
     # In a fleet with guardrails, by experiment id: the `compute_push_end` of each closed, voided experiment.
     voided_push_ends: dict[str, float] = {}
+    planned_seconds: HeldTime = {}  # As in `RoundPlan`.
 
 
 def compute_takeover_seconds(loop: Loop, settings: Settings) -> float:
@@ -183,11 +186,13 @@ class SweepLedger:
             self.accounts.setdefault(loop_id, SweepAccount()).add_usage(loop_usage)
         self._unavailable_loops.update(usage.unavailable_loops)
         totals, loops = self.totals, usage.loops.values()
+        held_seconds = sum(loop.held_seconds for loop in loops)
         self.totals = SweepProgress(
             round_count=totals.round_count + 1,
             experiment_count=totals.experiment_count + usage.experiment_count,
             pulse_count=totals.pulse_count + sum(loop.pulse_count for loop in loops),
-            held_loop_hours=totals.held_loop_hours + sum(loop.held_seconds for loop in loops) / 3600,
+            held_loop_hours=totals.held_loop_hours + held_seconds / 3600,
+            held_hours_by_rule=add_held_hours(totals.held_hours_by_rule, usage.planned_seconds, held_seconds),
             voids=dict(Counter(totals.voids) + Counter(usage.voids)),
             receiver_voids=dict(Counter(totals.receiver_voids) + Counter(usage.receiver_voids)),
         )
