@@ -54,7 +54,7 @@ def test_account_adds_up_across_failovers():
             await asyncio.sleep(HOUR / 4)
         progress = (await harness.finish_sweep(sweep)).progress
         assert sum_parts(progress.held_hours_by_rule) == pytest.approx(progress.held_loop_hours)
-        assert progress.held_hours_by_rule.keys() >= {"first_look", "confirmation"}
+        assert progress.held_hours_by_rule["first_look"].keys() >= {"sender", "receiver"}
         assert "unknown" not in progress.held_hours_by_rule["none"]
 
     harness.run_script(run_script)
