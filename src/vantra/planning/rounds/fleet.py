@@ -22,7 +22,7 @@ class FleetArrays:
         settings, loops = topology.settings, list(topology.loops.values())
         self.settings = settings
         self.cell_seconds = settings.trial_seconds
-        self.held_limit = compute_held_limit(topology)
+        self.held_limit = self._default_held_limit = compute_held_limit(topology)
         self.loop_ids = list(topology.loops)
         self.loop_indexes = {loop_id: index for index, loop_id in enumerate(self.loop_ids)}
         locks = [topology.list_locks(loop.id) for loop in loops]
@@ -62,3 +62,7 @@ class FleetArrays:
         self.trial_cells = round_up(self.trial_seconds / self.cell_seconds)
         self.ramp_cells = round_up(ramp_seconds / self.cell_seconds)
         self.dwell_cells = round_up(dwell_seconds / self.cell_seconds)
+
+    def set_held_limit(self, quota: int | None) -> None:
+        """None restores the limit of `max_held_fraction`."""
+        self.held_limit = self._default_held_limit if quota is None else min(quota, len(self.loop_ids))

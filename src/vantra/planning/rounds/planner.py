@@ -46,6 +46,7 @@ class RoundPlanner:
     def plan_round(self, request: RoundRequest) -> RoundPlan | None:
         """Return the next round, or None if the constraints allow no experiment."""
         fleet, rng = self._fleet, np.random.default_rng(request.seed)
+        fleet.set_held_limit(request.held_limit)
         demand = RoundDemand(fleet, request)
         due_requests = select_due_requests(fleet, demand, demand.requests)
         admitted_demand, requests = admit_requests(fleet, demand, due_requests, rng)

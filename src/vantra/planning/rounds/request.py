@@ -39,6 +39,7 @@ class RoundRequest(msgspec.Struct, frozen=True, kw_only=True):
     demands: Mapping[str, ReceiverDemand]
     constraints: Mapping[str, LoopConstraint] = msgspec.field(default_factory=dict)
     blocked_resources: frozenset[str] = frozenset()
+    held_limit: int | None = None  # A partition's quota. It replaces the limit of `max_held_fraction`.
     hold_slack_seconds: float = 0.0  # Kept free below each cap, for scheduling delays.
     void_fraction: float = 0.0  # Of the experiments of recent rounds, lost to faults.
     hazard_per_second: float = 0.0  # At which faults have recently interrupted running experiments.
