@@ -14,7 +14,7 @@ from vantra.protocol.verdicts import UndecidedReason
 def sweep(monkeypatch):
     """Its pairs were opened with the first 8 of 24 probes."""
     with monkeypatch.context() as patch:
-        patch.setattr(opening, "_count_probes", lambda topology: dict.fromkeys(topology.loops, 8))
+        patch.setattr(opening, "_create_probe_counter", lambda topology: lambda loop_id: 8)
         return ChangingSweep(build_scenario("ab", [], parameters="stuvwxyz"), 0)
 
 

@@ -1,6 +1,7 @@
 """Apply one hold's observation to its receiver's state."""
 
 import math
+from collections.abc import Collection
 
 import msgspec
 import numpy as np
@@ -26,6 +27,8 @@ from vantra.detection.inference.washout import (
 )
 from vantra.detection.kernels import compile_detector
 from vantra.detection.ledger import Ledger, Suspect
+from vantra.detection.membership import expose_earlier_segments
+from vantra.detection.plan_changes import compare_neighborhoods, list_members, list_unplanned_senders
 from vantra.detection.push_amplitudes import record_amplitudes
 from vantra.detection.receiver import open_pairs, summarize_demand
 from vantra.detection.signal.sensor import assume_dead_band, compute_visible_fraction
@@ -63,14 +66,25 @@ class HoldAnalysis(msgspec.Struct, frozen=True):
 
 class _HoldAnalyzer:
     def __init__(
-        self, ledger: Ledger, state: ReceiverState, observation: Observation, context: HoldContext
+        self,
+        ledger: Ledger,
+        state: ReceiverState,
+        observation: Observation,
+        context: HoldContext,
+        reconfigured_senders: Collection[str],
     ) -> None:
         self.ledger = ledger
         self.observation = observation
         self.context = context
         self.hold = context.round_index.holds[observation.loop]
         self.decisions = Decisions(ledger, state, observation.end)
-        self.pushes, self.voids = phases.list_pushes(observation, context)
+        self.reconfigured_senders = set(reconfigured_senders)
+        pushes, self.voids = phases.list_pushes(observation, context)
+        # A push of an earlier configuration is no evidence for the pair, and its response has no model.
+        self.pushes = [
+            Push(x.sender, x.resources, x.start, x.end) if x.sender in reconfigured_senders else x
+            for x in pushes
+        ]
         # They are fixed before this hold's readings are used, so they are independent of its draws.
         self.suspects = ledger.select_suspects()
         self.empty_senders: set[int] = set()
@@ -78,7 +92,11 @@ class _HoldAnalyzer:
         self.stuck_senders: dict[int, set[int]] = {}  # By channel index, those without a usable phase.
         self.empty_reason = UndecidedReason.MISSING_READINGS
         train_ids = (context.round_index.experiments[x].sender for x in self.hold.confirmations)
-        self.train_senders = {ledger.sender_indexes[x] for x in train_ids if x in ledger.sender_indexes}
+        self.train_senders = {
+            ledger.sender_indexes[x]
+            for x in train_ids
+            if x in ledger.sender_indexes and x not in reconfigured_senders
+        }
         verdicts = {verdict.sender: verdict for verdict in state.verdicts}
         self.cleared_senders = {
             x for x in (~ledger.is_open).nonzero()[0].tolist() if self.decisions.find_clearance(x)
@@ -234,6 +252,8 @@ class _HoldAnalyzer:
                 former_times=list_former_times(ledger, model.id),
             )
             fit = update_tests(channel, None if is_outdated else senders | shown, context)
+            if expose_earlier_segments(model, ledger.pairs):
+                fit = update_tests(channel, None, context)
             if is_stored and fit and record_washouts(ledger, index, fit, self._list_sender_holds()):
                 update_tests(channel, None, context)
         may_restart = is_stored and model.sensor.gain_change_count < MAX_GAIN_CHANGE_COUNT
@@ -299,7 +319,7 @@ class _HoldAnalyzer:
     def _list_unavailable_loops(self, channel: ChannelState) -> list[str]:
         resources, loops = (
             set(self.ledger.loop.get_channel_resources(channel.configuration)),
-            self.ledger.topology.loops,
+            self.context.round_index.topology.loops,
         )
         return [x for x in self.hold.unavailable_loops if not resources.isdisjoint(loops[x].resources)]
 
@@ -316,9 +336,12 @@ class _HoldAnalyzer:
                 continue
             unheld = self._list_unheld_loops(channel, push, train)
             is_required = ledger.mark_required_senders(channel)
-            if any(is_required[ledger.sender_indexes[x]] for x in unheld):
+            # A change of the fleet has ended the holds of the others, which the verdict names.
+            required = (ledger.sender_indexes[x] for x in unheld - self.reconfigured_senders)
+            if any(is_required[x] and x < ledger.sender_count for x in required):
                 self.voids[push.experiment.id] = VoidReason.REQUIRED_LOOP_NOT_HELD
                 continue
+            unheld |= list_unplanned_senders(self.context.round_index.topology, ledger, channel)
             if pair.attempt and (pair.attempt.channel, pair.attempt.probe) == (index, probe):
                 unheld.update(pair.attempt.unheld_loops)
             if result := confirm_suspect(
@@ -370,12 +393,11 @@ class _HoldAnalyzer:
         return segment.select_readings(segment.get_readings()[0] < end - segment.start)
 
     def _list_unheld_loops(self, channel: ChannelState, push: CompletedPush, train: TrainDesign) -> set[str]:
-        """Return the available loops on the channel's resources that did not hold throughout `train`."""
+        """Return the plan's available loops that reach `channel` and did not hold throughout `train`."""
         ledger, holds = self.ledger, self.context.reported_holds
         train_end = train.end + ledger.settings.trial_seconds / 2
-        resources = ledger.loop.get_channel_resources(channel.configuration)
-        loop_ids = {x for resource in resources for x in ledger.topology.senders_by_resource[resource]}
-        loop_ids -= {ledger.loop.id, push.sender, *self.hold.unavailable_loops}
+        loop_ids = list_members(self.context.round_index.topology, ledger, channel)
+        loop_ids -= {push.sender, *self.hold.unavailable_loops}
         return {
             x
             for x in loop_ids & ledger.sender_indexes.keys()
@@ -385,8 +407,7 @@ class _HoldAnalyzer:
 
 def analyze_hold(state: ReceiverState, observation: Observation, context: HoldContext) -> HoldAnalysis:
     """Return the state after `observation`. One that is already counted or outdated changes nothing."""
-    index = context.round_index
-    topology = index.topology
+    index, topology = context.round_index, context.current_topology
     is_current = observation.round_id > state.last_round_id and index.plan.sweep_id == state.sweep_id
     if not is_current or observation.loop not in index.holds:
         return HoldAnalysis(state, summarize_demand(topology, state), [], [], {})
@@ -394,8 +415,9 @@ def analyze_hold(state: ReceiverState, observation: Observation, context: HoldCo
     if not ledger.evidence.channels:  # Format 1.
         state = open_pairs(topology, state.receiver, state, state.sweep_id, ())
         ledger = Ledger(topology, state)
-    analyzer = _HoldAnalyzer(ledger, state, observation, context)
-    if observation.times and ledger.is_current:
+    difference = compare_neighborhoods(index.topology, topology, state.receiver)
+    analyzer = _HoldAnalyzer(ledger, state, observation, context, difference.invalidated_senders)
+    if observation.times and ledger.is_current and state.receiver not in difference.invalidated_receivers:
         analyzer.analyze_channels()
     decisions = analyzer.decisions
     state = replace(decisions.build_state(), last_round_id=observation.round_id)

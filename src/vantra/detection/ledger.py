@@ -32,13 +32,17 @@ class Ledger:
         self.evidence = evidence or decode_evidence(state)
         self.pairs = self.evidence.pairs
         self.sender_indexes = {pair.sender: index for index, pair in enumerate(self.pairs)}
+        self.sender_count = sum(not pair.has_left for pair in self.pairs)  # The departed ones follow them.
+        self.last_round_id = state.last_round_id
         self.is_open = np.zeros(len(self.pairs), bool)
         self.is_open[[self.sender_indexes[sender] for sender in state.open_senders]] = True
         pairs = self.pairs
-        list_factors = functools.cache(lambda x: list_probe_factors(topology.loops[pairs[x].sender]))
+        list_factors = functools.cache(
+            lambda x: () if pairs[x].has_left else list_probe_factors(topology.loops[pairs[x].sender])
+        )
         # False for evidence of format 1 or of another fleet version, which `open_pairs` converts.
         self.is_current = [x.id for x in self.evidence.channels] == [x.id for x in self.loop.channels]
-        self.is_current &= self.sender_indexes.keys() <= topology.loops.keys()
+        self.is_current &= all(x in topology.loops for x in self.list_senders())
         self.channels = [
             ChannelState(
                 model,
@@ -52,11 +56,16 @@ class Ledger:
             for model, x in zip(self.evidence.channels, self.loop.channels, strict=False)
         ]
 
+    def list_senders(self) -> list[str]:
+        """Return the ids of the current senders, by index."""
+        return [pair.sender for pair in self.pairs[: self.sender_count]]
+
     def list_resource_kinds(self, channel: Channel, sender: int | None = None) -> set[str]:
         """Return the kinds of the resources through which `sender`, or any loop, reaches `channel`."""
         resources = set(self.loop.get_channel_resources(channel))
         if sender is not None:
-            resources.intersection_update(self.topology.loops[self.pairs[sender].sender].resources)
+            pair = self.pairs[sender]
+            resources.intersection_update(() if pair.has_left else self.topology.loops[pair.sender].resources)
         return {self.topology.resource_kinds[resource] for resource in resources}
 
     def _combine_policies(self, channel: Channel) -> LagPolicy:

@@ -2,31 +2,28 @@
 
 import functools
 import math
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
-from numpy.typing import NDArray
 
 from vantra.detection.carry_over import list_unfinished_pairs, select_usable_pairs
 from vantra.detection.channel import VISIBLE_SCORE, ChannelState
 from vantra.detection.evidence import (
-    EXPLORER_DTYPE,
-    LOOK_DTYPE,
     TEST_DTYPE,
     ChannelModel,
     Evidence,
     Neighbor,
     ObservedResponse,
     PairEvidence,
-    Segment,
     Table,
     decode_evidence,
 )
 from vantra.detection.inference.estimation import list_response_times
 from vantra.detection.inference.screening import MIN_DEFLECTION
 from vantra.detection.ledger import Ledger
+from vantra.detection.membership import add_later_senders, update_senders
 from vantra.detection.signal.own_lag import OwnLag
 from vantra.detection.signal.sensor import Sensor
 from vantra.fleet.model import Channel, Loop
@@ -35,8 +32,8 @@ from vantra.protocol.verdicts import ReceiverState, Verdict
 
 
 @functools.lru_cache(maxsize=1)
-def _count_probes(topology: Topology) -> dict[str, int]:
-    return {loop.id: loop.probe_count for loop in topology.loops.values()}
+def _create_probe_counter(topology: Topology) -> Callable[[str], int]:
+    return functools.cache(lambda loop_id: topology.loops[loop_id].probe_count)
 
 
 def _build_tests(topology: Topology, loop: Loop, channel: Channel, senders: Mapping[str, int]) -> Table:
@@ -44,8 +41,8 @@ def _build_tests(topology: Topology, loop: Loop, channel: Channel, senders: Mapp
     members = {
         x for resource in loop.get_channel_resources(channel) for x in topology.senders_by_resource[resource]
     }
-    probe_counts, reaching = _count_probes(topology), sorted(members & senders.keys())
-    counts = np.array([probe_counts[x] for x in reaching], int)
+    count_probes, reaching = _create_probe_counter(topology), sorted(members & senders.keys())
+    counts = np.array([count_probes(x) for x in reaching], int)
     tests = np.zeros(counts.sum(), TEST_DTYPE)
     tests["sender"] = np.repeat([senders[x] for x in reaching], counts)
     tests["probe"] = np.arange(len(tests)) - np.repeat(counts.cumsum() - counts, counts)
@@ -115,27 +112,16 @@ def _keep_response_times(topology: Topology, pair: PairEvidence, verdict: Verdic
             pair.observed_responses = [*pair.observed_responses, response]
 
 
-def _keep_readings(model: ChannelModel, new_indexes: NDArray[np.int_], senders: Mapping[int, float]) -> bool:
+def _keep_readings(model: ChannelModel, senders: Mapping[int, float]) -> bool:
     """Keep the readings that the tests of `senders` have had since the given times. Return whether any."""
     tests = np.frombuffer(model.tests, TEST_DTYPE)
-    measured = new_indexes[tests["sender"][np.isfinite(tests["error"])]]
+    measured = tests["sender"][np.isfinite(tests["error"])]
     starts = (senders.get(x, math.inf) for x in measured.tolist())
     start = min(starts, default=math.inf)
     segments = [segment for segment in model.segments if segment.start >= start]
     if len(segments) < len(model.segments):
         model.segments, model.survey, model.noise.fitted_count = segments, b"", 0
     return bool(segments)
-
-
-def _reindex_segment(segment: Segment, new_indexes: NDArray[np.int_], joined: NDArray[np.uint16]) -> Segment:
-    """The senders that have `joined` may have optimized unobserved, so they must not pass for noise."""
-    looks = np.frombuffer(bytearray(segment.looks), LOOK_DTYPE)
-    explorers = np.frombuffer(bytearray(segment.explorers), EXPLORER_DTYPE)
-    for table in (looks, explorers):
-        table["sender"] = new_indexes[table["sender"]]
-    logs = [replace(log, sender=int(new_indexes[log.sender])) for log in segment.logs]
-    added = np.array([(sender, 0.0, 0.0, False, False) for sender in np.unique(joined)], EXPLORER_DTYPE)
-    return replace(segment, looks=looks.tobytes(), explorers=explorers.tobytes() + added.tobytes(), logs=logs)
 
 
 def _restart_pair(pair: PairEvidence, false_alarm_budget: float, amplitude: float = 1.0) -> PairEvidence:
@@ -146,6 +132,7 @@ def _restart_pair(pair: PairEvidence, false_alarm_budget: float, amplitude: floa
         amplitude,
         observed_responses=pair.observed_responses,
         former_responses=pair.former_responses,
+        joined_after_round=pair.joined_after_round,
     )
 
 
@@ -161,13 +148,13 @@ def _require_look(ledger: Ledger, sender: int) -> None:
 class _PairChanges(NamedTuple):
     """What an opening does to a receiver's pairs, by sender id."""
 
-    indexes: dict[str, int]  # Of all senders.
+    indexes: dict[str, int]  # Of all current senders.
+    joined: set[str]
     opened: set[str]
     restarted: set[str]  # Their evidence is discarded.
     usable: dict[str, float]  # Unfinished pairs that keep their evidence, with the time when it began.
     is_new_sweep: bool
-    # Readings refer to channels and senders by index, so they are of no use once one of those is gone.
-    is_compatible: bool
+    is_compatible: bool  # The receiver has the channels of its evidence.
 
 
 def _rebuild_model(
@@ -179,37 +166,31 @@ def _rebuild_model(
     uncleared: set[str],
 ) -> ChannelModel:
     """A new channel also gets tests for the `uncleared` senders, so that they hold during its trains."""
-    indexes, old_senders = changes.indexes, [pair.sender for pair in old.pairs]
-    new_indexes = np.array([indexes.get(sender, -1) for sender in old_senders], int)
+    indexes = changes.indexes
     known = next((model for model in old.channels if model.id == channel.id), None)
     model, starts = known or ChannelModel(channel.id), {indexes[x]: y for x, y in changes.usable.items()}
-    if changes.is_new_sweep and not _keep_readings(model, new_indexes, starts):
+    if changes.is_new_sweep and not _keep_readings(model, starts):
         model = _start_sweep(model)
     if not changes.is_compatible:
         model.segments, model.survey, model.noise.fitted_count = [], b"", 0
-    elif len(old_senders) < len(indexes):
-        joined = _build_tests(topology, loop, channel, {x: indexes[x] for x in indexes.keys() - old_senders})
-        model.segments = [_reindex_segment(x, new_indexes, joined["sender"]) for x in model.segments]
-        model.survey, model.noise.fitted_count = b"", 0
     if not loop.parameters:
         model.own_lag = OwnLag(is_absent=True, was_missed=True)
-    is_kept = np.array([x in indexes and x not in changes.restarted for x in old_senders], bool)
+    is_kept = np.array([pair.sender not in changes.restarted for pair in old.pairs], bool)
     tests = np.frombuffer(model.tests, TEST_DTYPE)
     tests = tests[is_kept[tests["sender"]]]
-    tests["sender"] = new_indexes[tests["sender"]]
     senders = changes.restarted if known else changes.restarted | uncleared
     added = _build_tests(topology, loop, channel, {x: indexes[x] for x in senders})
     tests = np.frombuffer(tests.tobytes() + added.tobytes(), TEST_DTYPE)
     model.tests = tests[np.argsort(tests["sender"], kind="stable")].tobytes()
-    model.neighbors = {int(new_indexes[x]): y for x, y in model.neighbors.items() if new_indexes[x] >= 0}
+    add_later_senders(model, {indexes[x] for x in changes.joined}.intersection(added["sender"].tolist()))
     return model
 
 
 def _rebuild_pairs(old: Evidence, changes: _PairChanges, rate: float) -> tuple[list[PairEvidence], float]:
     """Return the pairs and the false-alarm pool. `rate` is a new pair's budget."""
-    old_pairs, opened, pairs = {pair.sender: pair for pair in old.pairs}, changes.opened, []
-    for sender in changes.indexes:
-        pair = old_pairs.get(sender) or PairEvidence(sender, rate)
+    opened, pairs = changes.opened, []
+    for pair in old.pairs:
+        sender = pair.sender
         if sender in opened and sender in changes.usable:  # Its attempt is forfeited, and the debit stays.
             pair = replace(pair, attempt=None, experiment_count=0, empty_count=0)
         elif sender in opened:
@@ -217,7 +198,7 @@ def _rebuild_pairs(old: Evidence, changes: _PairChanges, rate: float) -> tuple[l
         elif sender in changes.restarted:
             pair = _restart_pair(pair, pair.false_alarm_budget, pair.amplitude)
         pairs.append(pair)
-    has_kept_pairs = any(x in changes.indexes and x not in opened for x in old_pairs)
+    has_kept_pairs = bool(changes.indexes.keys() - opened - changes.joined)
     pool = old.false_alarm_pool if has_kept_pairs and not changes.is_new_sweep else 0.0
     # A cleared pair gave its budget to the pool, so a pair that is opened again takes its new one from there.
     return pairs, max(pool - sum(rate - x.false_alarm_budget for x in old.pairs if x.sender in opened), 0.0)
@@ -225,12 +206,12 @@ def _rebuild_pairs(old: Evidence, changes: _PairChanges, rate: float) -> tuple[l
 
 def _list_incomplete_senders(topology: Topology, evidence: Evidence) -> set[str]:
     """Return the senders whose pairs an earlier release has opened with fewer default probes."""
-    probe_counts, pairs = _count_probes(topology), evidence.pairs
+    count_probes, pairs = _create_probe_counter(topology), evidence.pairs
     return {
         pairs[index].sender
         for model in evidence.channels
         for index, count in enumerate(np.bincount(np.frombuffer(model.tests, TEST_DTYPE)["sender"]))
-        if 0 < count < probe_counts[pairs[index].sender]
+        if not pairs[index].has_left and 0 < count < count_probes(pairs[index].sender)
     }
 
 
@@ -248,11 +229,13 @@ def rebuild_evidence(
     """
     loop, old = topology.loops[state.receiver], decode_evidence(old_state)
     is_new_sweep = state.sweep_id != old_state.sweep_id
-    indexes = {sender: index for index, sender in enumerate(topology.list_senders(loop.id))}
-    old_channel_ids = [model.id for model in old.channels]
-    is_compatible = all(x.sender in indexes for x in old.pairs) and old_channel_ids == [
-        x.id for x in loop.channels
-    ]
+    senders, rate = topology.list_senders(loop.id), topology.settings.false_alarm_rate
+    indexes = {sender: index for index, sender in enumerate(senders)}
+    joined = indexes.keys() - {x.sender for x in old.pairs if not x.has_left} if old.channels else set()
+    if is_new_sweep:  # No hold of the earlier sweep is analyzed any more.
+        old_state = replace(old_state, open_senders=())
+    old, old_channel_ids = update_senders(old, senders, old_state, rate), [x.id for x in old.channels]
+    is_compatible = old_channel_ids == [x.id for x in loop.channels]
     carried = list_unfinished_pairs(old_state, old) if is_new_sweep else old.carried_since
     carried = {x: start for x, start in carried.items() if x in indexes and x not in retested}
     usable = (
@@ -261,11 +244,12 @@ def rebuild_evidence(
     for sender in _list_incomplete_senders(topology, old) if usable else ():
         usable.pop(sender, None)
     restarted = {*(opened - usable.keys()), *(() if is_compatible else state.open_senders)} & indexes.keys()
-    changes = _PairChanges(indexes, opened, restarted, usable, is_new_sweep, is_compatible)
+    restarted |= joined
+    changes = _PairChanges(indexes, joined, opened, restarted, usable, is_new_sweep, is_compatible)
     verdicts = {verdict.sender: verdict for verdict in state.verdicts}
     uncleared = {x for x in indexes if x not in verdicts or verdicts[x].coupled}
     models = [_rebuild_model(topology, loop, channel, old, changes, uncleared) for channel in loop.channels]
-    pairs, pool = _rebuild_pairs(old, changes, topology.settings.false_alarm_rate)
+    pairs, pool = _rebuild_pairs(old, changes, rate)
     for sender in restarted & verdicts.keys():
         _keep_response_times(topology, pairs[indexes[sender]], verdicts[sender])
     if is_new_sweep or not is_compatible:
@@ -281,7 +265,8 @@ def rebuild_evidence(
         opened_at=started_at if is_new_sweep or not old_state.version else old.opened_at,
         carried_since=carried,
     )
-    ledger = Ledger(topology, state, evidence)
+    # The departed senders of the readings that were dropped are no longer needed.
+    ledger = Ledger(topology, state, update_senders(evidence, senders, old_state, rate))
     for channel_state in ledger.channels:
         for sender in sorted(restarted if channel_state.model.id in old_channel_ids else uncleared):
             _expect_effects(

@@ -22,6 +22,7 @@ from vantra.detection.inference.washout import (
     is_washout_requested,
 )
 from vantra.detection.ledger import Ledger, Suspect
+from vantra.detection.membership import list_later_senders
 from vantra.detection.request_causes import list_rule_ids
 from vantra.detection.signal import kalman
 from vantra.detection.signal.pulse_gains import Sampling, compute_cell_gains, compute_pulse_gains
@@ -260,6 +261,9 @@ def _list_neighbors(ledger: Ledger, channel: ChannelState, index: int) -> Table:
     is_likely = np.array([pair.is_confirmed for pair in ledger.pairs])
     is_likely[scores.argsort()[-MAX_UNCONFIRMED_SPREAD_COUNT:]] = True
     rows["is_noisy"] |= is_likely & (scores > 0)
+    # Their logs tell whether they may have been a part of the noise before they joined.
+    rows["is_covariate"][list_later_senders(model)] = True
+    rows = rows[: ledger.sender_count]
     return np.asarray(rows[rows["is_required"] | rows["is_surveyed"]])
 
 
@@ -372,7 +376,7 @@ def build_payload(ledger: Ledger) -> bytes:
             channel, float(screening["deficit"].sum(dtype=float)) + train_deficit
         )
     payload = demand.DemandPayload(
-        demand.compute_layout_checksum(ledger.sender_indexes, (x.model.id for x in ledger.channels)),
+        demand.compute_layout_checksum(ledger.list_senders(), (x.model.id for x in ledger.channels)),
         b"".join(table.tobytes() for table in requests),
         channels.tobytes(),
         b"".join(table.tobytes() for table in neighbors),

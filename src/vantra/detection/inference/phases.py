@@ -9,6 +9,7 @@ import numpy as np
 
 from vantra.experiment.lag import FloatArray
 from vantra.experiment.round_index import RoundIndex
+from vantra.fleet.topology import Topology
 from vantra.protocol.records import AppliedPulse, Lease, LeaseState, Observation, TrialLog, VoidReason
 from vantra.protocol.rounds import Experiment
 
@@ -25,6 +26,13 @@ class HoldContext(msgspec.Struct, frozen=True):
     reported_holds: Mapping[str, tuple[float, float]]
     # The logs of those of `Hold.covariate_loops` that reported.
     trial_logs: Mapping[str, TrialLog] = msgspec.field(default_factory=dict)
+    # The fleet version that the receiver's state has, if it is later than that of the round's plan. It needs
+    # only the receiver, its resources and their members.
+    topology: Topology | None = None
+
+    @property
+    def current_topology(self) -> Topology:
+        return self.topology or self.round_index.topology
 
 
 class Push(msgspec.Struct, frozen=True):

@@ -15,6 +15,7 @@ from vantra.detection.inference.exact_values import add_codes, ingest_exact_valu
 from vantra.detection.inference.neighbors import apply_own_shape
 from vantra.detection.inference.phases import CompletedPush, HoldContext, Push
 from vantra.detection.ledger import Ledger
+from vantra.detection.plan_changes import list_members, list_unplanned_senders
 from vantra.detection.signal import sensor
 from vantra.detection.signal.design import compute_median
 from vantra.detection.signal.kalman import MEDIAN_DEVIATION
@@ -244,10 +245,11 @@ class SegmentBuilder:
 
     def _list_explorers(self, channel: ChannelState) -> tuple[bytes, list[ParameterLog]]:
         ledger, hold, origin = self._ledger, self._hold, self._observation.start
-        resources = ledger.loop.get_channel_resources(channel.configuration)
+        planned = self._context.round_index.topology
+        loop_ids = list_members(planned, ledger, channel) | list_unplanned_senders(planned, ledger, channel)
         holds, rows, logs = self._context.round_index.holds, [], []
         first, last = hold.start + channel.trial_seconds / 2, hold.end - channel.trial_seconds / 2
-        for loop_id in sorted({x for r in resources for x in ledger.topology.senders_by_resource[r]}):
+        for loop_id in sorted(loop_ids):
             other = holds.get(loop_id)
             if other and other.start <= first and other.end >= last:
                 continue

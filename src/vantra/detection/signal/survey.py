@@ -125,6 +125,15 @@ def _encode_keys(keys: Sequence[LogKey]) -> NDArray[np.uint64]:
     return np.array([sender << 32 | zlib.crc32(name.encode()) for sender, name in keys], np.uint64)
 
 
+def reindex_survey(survey: bytes, new_indexes: NDArray[np.int_]) -> bytes:
+    """Return the table `survey` with each sender's new index. A negative one deletes its rows."""
+    table = np.frombuffer(survey, SURVEY_DTYPE)
+    senders = new_indexes[table["key"] >> 32]
+    table = table[senders >= 0]
+    table["key"] = senders[senders >= 0].astype(np.uint64) << 32 | table["key"] & 0xFFFFFFFF
+    return bytes(table[table["key"].argsort()].tobytes())
+
+
 def add_segment(survey: bytes, fit: SegmentFit, logs: Sequence[ParameterLog]) -> bytes:
     """Return the table `survey` with the sums of `logs` in one more segment."""
     design, lags = fit.design, np.array([(fit.model.own_lag.time_constant, fit.model.own_lag.delay)], float)
