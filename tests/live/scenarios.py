@@ -1,5 +1,7 @@
 """A scenario that a sweep maps in few trials."""
 
+from msgspec.structs import replace
+
 from vantra.fleet.model import Channel, Fleet, Loop, Parameter, Resource, Settings
 from vantra.simulation.scenario import ChannelModel, Coupling, PlantModel, Scenario
 
@@ -25,3 +27,18 @@ def build_scenario(faults=()):
     )
     settings = Settings(min_effect=20, false_alarm_rate=0.01, min_rest_seconds=30)
     return Scenario(Fleet((Resource("feed"),), loops, settings), plant)
+
+
+def build_changing_scenario(changes, faults=()):
+    """Add the loop `visitor`, a copy of `sender`, for `changes` to add and remove."""
+    scenario = build_scenario(faults)
+    fleet, plant = scenario.fleet, scenario.plant
+    return Scenario(
+        replace(fleet, loops=(*fleet.loops, replace(fleet.loops[0], id="visitor"))),
+        replace(
+            plant,
+            channels=plant.channels | {"visitor": plant.channels["sender"]},
+            couplings=(*plant.couplings, replace(plant.couplings[0], sender="visitor")),
+            changes=tuple(changes),
+        ),
+    )

@@ -15,9 +15,9 @@ import psutil
 import pytest
 
 from tests.cluster.harness import has_exited, wait_until
-from tests.live.scenarios import build_scenario
+from tests.live.scenarios import build_changing_scenario, build_scenario
 from vantra.simulation.run_record import load_run_record
-from vantra.simulation.scenario import save_scenario
+from vantra.simulation.scenario import FleetChange, save_scenario
 from vantra.simulation.scoring import score_run
 
 COMMAND = (sys.executable, "-m", "vantra", "demo")
@@ -25,8 +25,8 @@ EXIT_TIMEOUT_SECONDS = 60
 
 
 @contextmanager
-def start_demo(tmp_path, *options):
-    save_scenario(build_scenario(), tmp_path / "scenario")
+def start_demo(tmp_path, *options, scenario=None):
+    save_scenario(scenario or build_scenario(), tmp_path / "scenario")
     (tmp_path / "temporary").mkdir()
     with subprocess.Popen(
         [*COMMAND, tmp_path / "scenario", *options],
@@ -100,3 +100,17 @@ def test_invalid_option_is_named(tmp_path, options, expected_text):
     assert result.returncode == 1
     assert expected_text in result.stderr
     assert "Traceback" not in result.stderr
+
+
+def test_demo_applies_fleet_changes(tmp_path):
+    changes = [(10, "add", "visitor"), (20, "edit", "visitor"), (120, "remove", "visitor")]
+    scenario = build_changing_scenario(FleetChange(*change) for change in changes)
+    options = ("--speed", "30", "--exit", "--output", tmp_path / "run")
+    with start_demo(tmp_path, *options, scenario=scenario) as process:
+        output = process.stdout.read()
+        assert process.wait() == 0, output
+    record = load_run_record(tmp_path / "run")
+    score = score_run(scenario, record)
+    assert (score.violations, score.applied_fleet_changes) == ([], 3)
+    rows = [row for row in record.actuations if row.loop == "visitor"]
+    assert (rows[0].mode, rows[-1].mode) == ("optimize", "absent")

@@ -46,8 +46,9 @@ class DemoRun:
             raise CommandError(f"the score has violations: {', '.join(self._score.violations)}")
 
     async def _run_processes(self, working_directory: Path) -> None:
+        loop_count = len(self.scenario.build_initial_fleet().loops)
         print_status(
-            f"Starting 3 etcd members, 3 coordinators and {len(self.scenario.fleet.loops):,} tuners "
+            f"Starting 3 etcd members, 3 coordinators and {loop_count:,} tuners "
             f"at {self.speed:g} times real time. The first run also compiles the planner and the detector."
         )
         counts = choose_process_counts(self.scenario, self.speed, count_cores())

@@ -40,8 +40,15 @@ def run_until_signal(coroutine: Coroutine[Any, Any, None]) -> None:
         if not task.cancelled():
             task.result()
 
-    try:
+    with convert_live_errors():
         uvloop.run(run_with_handlers())
+
+
+@contextmanager
+def convert_live_errors() -> Iterator[None]:
+    """Raise an expected failure of a run, also one in an `ExceptionGroup`, as a `CommandError`."""
+    try:
+        yield
     except Exception as error:
         cause = error
         while isinstance(cause, ExceptionGroup):

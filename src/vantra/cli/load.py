@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from vantra.cli.change_report import require_applied_changes
 from vantra.cli.connection import Session, connect_command
 from vantra.cli.demo import MAX_SPEED, MIN_SPEED
 from vantra.cli.errors import CommandError
@@ -125,29 +126,42 @@ async def record_sweep(
     is_attaching: Annotated[
         bool, typer.Option("--attach", help="Record the current or last sweep instead of starting one.")
     ] = False,
+    scenario_directory: Annotated[
+        Path | None,
+        typer.Option(
+            "--scenario", metavar="DIR", help="Apply this scenario's fleet changes during the sweep."
+        ),
+    ] = None,
 ) -> None:
     """Wait for all agents, run a sweep and collect its run record from the cluster and the plants."""
     from contextlib import closing
 
     import msgspec
 
-    from vantra.cli.live_output import open_progress_display
-    from vantra.simulation.live.load import LoadError
+    from vantra.cli.live_output import convert_live_errors, open_progress_display
     from vantra.simulation.live.plant_group import PlantGroup
     from vantra.simulation.live.sweep import LiveSweep
+    from vantra.simulation.scenario import load_scenario
 
+    if is_attaching and scenario_directory:
+        raise CommandError("--scenario cannot be combined with --attach: changes start with their sweep", 2)
+    try:
+        scenario = load_scenario(scenario_directory) if scenario_directory else None
+    except ValueError as error:
+        raise CommandError(str(error)) from None
     output_directory.mkdir(parents=True, exist_ok=True)
     with closing(await PlantGroup.connect((machines.split(",")[0], port))) as plants:
-        sweep = LiveSweep(session.client, plants)
-        try:
+        sweep = LiveSweep(session.client, plants, scenario)
+        with convert_live_errors():
             if not is_attaching:
+                await sweep.apply_initial_fleet()
                 await sweep.wait_for_agents()
                 await sweep.start_sweep()
-            with open_progress_display(plants.speed) as show_progress:
-                progress = await sweep.follow_sweep(show_progress)
-        except LoadError as error:
-            raise CommandError(str(error)) from None
-        await sweep.save_record(output_directory)
+            async with sweep.apply_changes(output_directory):
+                with open_progress_display(plants.speed) as show_progress:
+                    progress = await sweep.follow_sweep(show_progress)
+                await sweep.save_record(output_directory)
     session.print_result(
         msgspec.to_builtins(progress.sweep), lambda _: print(f"Saved the run record in {output_directory}")
     )
+    require_applied_changes(sweep.list_changes())

@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from vantra.cli.change_report import describe_changes
 from vantra.cli.errors import CommandError
 
 if TYPE_CHECKING:
@@ -71,6 +72,13 @@ def write_generated_scenario(
         float, typer.Option(help="Loops with dwell, slew and daily push limits.")
     ] = 0.0,
     monitor_only_fraction: Annotated[float, typer.Option(help="Loops without parameters.")] = 0.0,
+    churn: Annotated[
+        float, typer.Option(metavar="FRACTION", help="Loops replaced every hour. Twice as many are edited.")
+    ] = 0.0,
+    burst_loops: Annotated[int, typer.Option(help="Loops replaced within a minute in each burst.")] = 0,
+    burst_interval_seconds: Annotated[float, typer.Option(help="Mean time between bursts.")] = 21600.0,
+    short_lived_per_hour: Annotated[float, typer.Option(help="Loops that join and soon leave again.")] = 0.0,
+    short_lived_seconds: Annotated[float, typer.Option(help="Lifetime of each of them.")] = 300.0,
     force: _ForceOption = False,
 ) -> None:
     """Write a random fleet and its ground truth."""
@@ -101,6 +109,11 @@ def write_generated_scenario(
         unavailable_fraction=unavailable_fraction,
         equipment_limit_fraction=equipment_limit_fraction,
         monitor_only_fraction=monitor_only_fraction,
+        churn_fraction=churn,
+        burst_loop_count=burst_loops,
+        burst_interval_seconds=burst_interval_seconds,
+        short_lived_per_hour=short_lived_per_hour,
+        short_lived_seconds=short_lived_seconds,
     )
     try:
         _write_scenario(generate_scenario(options), output_directory, force)
@@ -161,6 +174,7 @@ def report_score(score: "Score", as_json: bool = False) -> None:
         "False detections": f"{score.false_detections:,} of {score.uncoupled_pairs:,} uncoupled pairs",
         "Median effect error": f"{score.median_effect_error:.1%}",
         "Faults": f"{score.fault_count:,}",
+        **describe_changes(score),
         "Violations": ", ".join(f"{name}={getattr(score, name)}" for name in score.violations) or "none",
     }.items():
         print(f"{label:<21}{text}")

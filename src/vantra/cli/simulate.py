@@ -6,6 +6,7 @@ from typing import Annotated
 
 import typer
 
+from vantra.cli.change_report import require_applied_changes
 from vantra.cli.errors import CommandError
 from vantra.cli.held_time import print_held_hours
 from vantra.cli.output import print_fields, print_json
@@ -94,7 +95,8 @@ def simulate_sweep(
             report_score(map_score)
             print_held_hours(hours)
     else:
-        score = score_limits(scenario, result.build_record(), result.limits)._asdict()
+        score = score_limits(scenario.remove_changes(), result.build_record(), result.limits)._asdict()
         (print_json if as_json else print_fields)(score)
     if not result.sweep.state.is_finished:
         raise CommandError(f"the sweep did not finish: {result.sweep.progress.open_count} pairs are open")
+    require_applied_changes(result.changes)

@@ -42,8 +42,13 @@ def is_valid_identifier(text: str) -> bool:
 def validate_fleet(fleet: Fleet) -> None:
     """Raise `DocumentError` if `fleet` violates a rule or exceeds a limit."""
     raise_problems(_find_size_problems(fleet))
-    raise_problems(_find_value_problems(fleet))
+    validate_values(fleet)
     raise_problems(_find_receiver_size_problems(fleet))
+
+
+def validate_values(fleet: Fleet) -> None:
+    """Like `validate_fleet`, without the limits on the numbers of loops, pairs and senders."""
+    raise_problems(_find_value_problems(fleet))
 
 
 def _find_size_problems(fleet: Fleet) -> Iterator[str]:

@@ -60,6 +60,9 @@ class FaultInjector:
     def stop(self) -> None:
         self._is_stopped.set()
 
+    def has_fault(self, target_id: str) -> bool:
+        return target_id in self._faulty_ids
+
     async def _schedule_faults(self, group: asyncio.TaskGroup, fault: FaultModel, rng: random.Random) -> None:
         while True:
             await sleep_for(self._clock, rng.expovariate(1 / fault.mean_interval_seconds))

@@ -11,6 +11,7 @@ import msgspec
 from vantra.fleet.model import Fleet
 from vantra.fleet.validation import validate_fleet
 from vantra.simulation import variations
+from vantra.simulation.churn import add_fleet_changes
 from vantra.simulation.generator_options import GeneratorOptions
 from vantra.simulation.scenario import PlantModel, Scenario, ScenarioError, load_trace
 from vantra.simulation.variations import Document
@@ -50,7 +51,9 @@ def generate_scenario(options: GeneratorOptions) -> Scenario:
     variations.apply_variations(fleet, plant, options)
     scenario = Scenario(msgspec.convert(fleet, Fleet), msgspec.convert(plant, PlantModel), traces)
     validate_fleet(scenario.fleet)
-    return variations.rescale_marginal_effects(scenario) if options.exact_effects else scenario
+    if options.exact_effects:
+        scenario = variations.rescale_marginal_effects(scenario)
+    return add_fleet_changes(scenario, options)
 
 
 def load_traces(directory: Path | None) -> dict[str, list[float]]:

@@ -3,7 +3,7 @@
 import dataclasses
 from pathlib import Path
 
-from vantra.fleet.validation import MAX_LOOPS, MAX_RESOURCE_MEMBERS
+from vantra.fleet.validation import MAX_DURATION_SECONDS, MAX_LOOPS, MAX_RESOURCE_MEMBERS
 from vantra.simulation.scenario import ScenarioError
 
 
@@ -35,11 +35,20 @@ class GeneratorOptions:
     unavailable_fraction: float = 0.0
     equipment_limit_fraction: float = 0.0
     monitor_only_fraction: float = 0.0
+    churn_fraction: float = 0.0  # Replaced every hour. Twice as many loops are edited.
+    burst_loop_count: int = 0  # Replaced within one minute, every `burst_interval_seconds`.
+    burst_interval_seconds: float = 6 * 3600.0
+    short_lived_per_hour: float = 0.0  # Additional loops, each of which lives for `short_lived_seconds`.
+    short_lived_seconds: float = 300.0
 
     def validate_fields(self) -> None:
         validate_range("loop_count", self.loop_count, 2, MAX_LOOPS)
         validate_range("max_effect", self.max_effect, 1, 1e6)
         validate_range("resource_multiplier", self.resource_multiplier, 0, 100)
+        validate_range("burst_loop_count", self.burst_loop_count, 0, self.loop_count)
+        validate_range("burst_interval_seconds", self.burst_interval_seconds, 60, MAX_DURATION_SECONDS)
+        validate_range("short_lived_per_hour", self.short_lived_per_hour, 0, 3600)
+        validate_range("short_lived_seconds", self.short_lived_seconds, 1, MAX_DURATION_SECONDS)
         for field in dataclasses.fields(self):
             if field.name.endswith("_fraction"):
                 validate_range(field.name, getattr(self, field.name), 0, 1)

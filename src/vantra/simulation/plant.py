@@ -63,6 +63,14 @@ class Plant:
         self._trajectories = Trajectories(scenario, seed)
         local_ids = sorted(self._actuators if loop_ids is None else loop_ids)
         self._sensors = Sensors(scenario, seed, local_ids, self._trajectories, history_seconds)
+        added_ids = scenario.plant.list_changed_loops("add")
+        removed_ids = scenario.plant.list_changed_loops("remove")
+        for loop_id in local_ids:
+            actuator = self._actuators[loop_id]
+            if loop_id in added_ids:
+                actuator.mode, actuator.values = "absent", actuator.loop.get_neutral_values()
+            elif loop_id in removed_ids:  # Its record may have no other row before the removal.
+                self._record_mode(actuator, "optimize", None, self._start_time)
 
     def get_trial_offset(self, loop_id: str) -> float:
         """Return the time from `start_time` to the start of the loop's first trial."""
@@ -70,6 +78,19 @@ class Plant:
 
     def get_mode(self, loop_id: str) -> Mode:
         return self._actuators[loop_id].mode
+
+    def add_loop(self, loop_id: str, now: float) -> None:
+        self._record_mode(self._actuators[loop_id], "optimize", None, now)
+
+    def remove_loop(self, loop_id: str, now: float) -> None:
+        """Make the loop absent: it affects nothing, and later writes are ignored."""
+        self.expire_pushes(now)
+        actuator = self._actuators[loop_id]
+        neutral = actuator.loop.get_neutral_values()
+        self._record_values(actuator, neutral, now)
+        self._record_mode(actuator, "absent", None, now)
+        if self._on_change:
+            self._on_change(loop_id, neutral, now)
 
     def read_channels(self, loop_id: str, now: float) -> dict[str, float | None]:
         if now >= self.next_deadline:
@@ -145,6 +166,8 @@ class Plant:
     def _apply_values(
         self, actuator: _Actuator, values: Mapping[str, float], token: int | None, now: float
     ) -> None:
+        if actuator.mode == "absent":
+            return
         if any(self._record_values(actuator, values, now)):
             self._set_mode(actuator, "optimize" if token is None else "push", token, now)
         else:
@@ -154,6 +177,9 @@ class Plant:
 
     def _set_mode(self, actuator: _Actuator, mode: Mode, token: int | None, now: float) -> None:
         if (mode != actuator.mode or token != actuator.token) and actuator.loop.parameters:
-            actuator.mode, actuator.token = mode, token
-            if self._on_actuation:
-                self._on_actuation(ActuationRow(now - self._start_time, actuator.loop.id, mode, token))
+            self._record_mode(actuator, mode, token, now)
+
+    def _record_mode(self, actuator: _Actuator, mode: Mode, token: int | None, now: float) -> None:
+        actuator.mode, actuator.token = mode, token
+        if self._on_actuation:
+            self._on_actuation(ActuationRow(now - self._start_time, actuator.loop.id, mode, token))

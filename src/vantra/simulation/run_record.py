@@ -10,8 +10,9 @@ import msgspec
 VERDICTS_FILE = "verdicts.jsonl"
 ACTUATIONS_FILE = "actuations.jsonl"
 FAULTS_FILE = "faults.jsonl"
+CHANGES_FILE = "changes.jsonl"
 
-Mode = Literal["optimize", "hold", "push"]
+Mode = Literal["optimize", "hold", "push", "absent"]
 RowT = TypeVar("RowT")
 
 
@@ -27,6 +28,23 @@ class FaultRow(msgspec.Struct, frozen=True, gc=False):
     end: float
     kind: str
     target: str
+
+
+class ChangeRow(msgspec.Struct, gc=False):
+    """A fleet change that the simulated operator issued."""
+
+    time: float
+    kind: str
+    loop: str
+    saved_at: float | None = None  # When the service acknowledged it.
+    applied_at: float | None = None  # When it, or a later change of its loop, was seen in force.
+    is_lost: bool = False  # The service acknowledged it, and its newest fleet later lacked it.
+    needed_release: bool = False  # The operator had to release the removed loop's quarantine.
+
+    @property
+    def delay_seconds(self) -> float | None:
+        """The time until the change was in force; None if it never was, or if the service lost it."""
+        return None if self.applied_at is None or self.is_lost else self.applied_at - self.time
 
 
 class EffectRow(msgspec.Struct, frozen=True, gc=False):
@@ -53,6 +71,7 @@ class RunRecord:
     verdicts: list[VerdictRow] = dataclasses.field(default_factory=list)
     actuations: list[ActuationRow] = dataclasses.field(default_factory=list)
     faults: list[FaultRow] = dataclasses.field(default_factory=list)
+    changes: list[ChangeRow] = dataclasses.field(default_factory=list)
 
 
 def write_rows(path: Path, rows: Iterable[object]) -> None:
@@ -73,9 +92,10 @@ def read_rows(path: Path, row_type: type[RowT]) -> Iterator[RowT]:
 
 
 def load_run_record(directory: Path) -> RunRecord:
-    faults_path = directory / FAULTS_FILE
+    faults_path, changes_path = directory / FAULTS_FILE, directory / CHANGES_FILE
     return RunRecord(
         list(read_rows(directory / VERDICTS_FILE, VerdictRow)),
         list(read_rows(directory / ACTUATIONS_FILE, ActuationRow)),
         list(read_rows(faults_path, FaultRow)) if faults_path.exists() else [],
+        list(read_rows(changes_path, ChangeRow)) if changes_path.exists() else [],
     )

@@ -11,8 +11,8 @@ import msgspec
 
 from vantra.documents.errors import DocumentError, raise_problems
 from vantra.documents.loading import load_document
-from vantra.fleet.loading import load_fleet
 from vantra.fleet.model import Fleet, Loop
+from vantra.fleet.validation import validate_fleet, validate_values
 
 MAX_PLANT_BYTES = 2**30
 _MAX_MAGNITUDE = 1e100  # Squares and sums of such values stay finite.
@@ -22,6 +22,7 @@ Duration = Annotated[float, msgspec.Meta(ge=0.001, le=_MAX_MAGNITUDE)]
 Probability = Annotated[float, msgspec.Meta(ge=0, le=1)]
 HourOfDay = Annotated[float, msgspec.Meta(ge=0, le=24)]
 Unavailability = Literal["offline", "excluded"]
+ChangeKind = Literal["add", "remove", "edit"]
 FaultKind = Literal["pause", "partition", "crash"]
 FaultTarget = Literal["sender", "receiver", "coordinator", "store"]
 
@@ -96,6 +97,14 @@ class FaultModel(_Model, frozen=True):
     duration_seconds: NonNegative
 
 
+class FleetChange(_Model, frozen=True, gc=False):
+    """An edit gives the loop's first channel another `max`, which is too large to be reached."""
+
+    time: NonNegative
+    kind: ChangeKind
+    loop: str
+
+
 class ReactiveTuner(_Model, frozen=True):
     """Sets each position to `gain` times the channel's deviation from its moving average."""
 
@@ -122,6 +131,10 @@ class PlantModel(_Model, frozen=True):
     readback_loops: tuple[str, ...] = ()  # Their agents always have `read_parameters`.
     # They explore throughout. An offline loop has no agent; the operator has excluded an excluded one.
     unavailable_loops: dict[str, Unavailability] = msgspec.field(default_factory=dict)
+    changes: tuple[FleetChange, ...] = ()  # In time order. A loop is added and removed at most once.
+
+    def list_changed_loops(self, kind: ChangeKind, end_time: float = math.inf) -> set[str]:
+        return {change.loop for change in self.changes if change.kind == kind and change.time <= end_time}
 
     def list_unavailable_loops(self, reason: Unavailability) -> list[str]:
         return sorted(loop_id for loop_id, value in self.unavailable_loops.items() if value == reason)
@@ -129,15 +142,34 @@ class PlantModel(_Model, frozen=True):
 
 @dataclasses.dataclass(frozen=True)
 class Scenario:
-    fleet: Fleet
+    fleet: Fleet  # With every loop that ever exists.
     plant: PlantModel
     traces: Mapping[str, Sequence[float]] = dataclasses.field(default_factory=dict)  # By relative path.
+
+    def build_initial_fleet(self) -> Fleet:
+        """Return the fleet without the loops that a change adds."""
+        added_ids = self.plant.list_changed_loops("add")
+        loops = tuple(loop for loop in self.fleet.loops if loop.id not in added_ids)
+        return msgspec.structs.replace(self.fleet, loops=loops)
+
+    def remove_changes(self) -> "Scenario":
+        """Return the scenario in which the initial fleet stays as it is."""
+        plant, added_ids = self.plant, self.plant.list_changed_loops("add")
+        plant = msgspec.structs.replace(
+            plant,
+            channels={loop_id: x for loop_id, x in plant.channels.items() if loop_id not in added_ids},
+            couplings=tuple(x for x in plant.couplings if added_ids.isdisjoint((x.sender, x.receiver))),
+            changes=(),
+        )
+        return Scenario(self.build_initial_fleet(), plant, self.traces)
 
 
 def load_scenario(directory: Path) -> Scenario:
     """Return the validated scenario in `directory`, or raise `ScenarioError`."""
     try:
-        fleet = load_fleet(directory / "fleet.json")
+        fleet = load_document(
+            directory / "fleet.json", Fleet, "fleet", validate_values, max_bytes=MAX_PLANT_BYTES
+        )
         plant = load_document(
             directory / "plant.json",
             PlantModel,
@@ -148,7 +180,14 @@ def load_scenario(directory: Path) -> Scenario:
     except DocumentError as error:
         raise ScenarioError(*error.problems) from None
     paths = {model.trace for models in plant.channels.values() for model in models.values() if model.trace}
-    return Scenario(fleet, plant, {path: load_trace(directory / path) for path in sorted(paths)})
+    scenario = Scenario(fleet, plant, {path: load_trace(directory / path) for path in sorted(paths)})
+    try:
+        validate_fleet(
+            scenario.build_initial_fleet()
+        )  # The size limits count only loops that exist together.
+    except DocumentError as error:
+        raise ScenarioError(*(f"{directory / 'fleet.json'}: {x}" for x in error.problems)) from None
+    return scenario
 
 
 def save_scenario(scenario: Scenario, directory: Path, *, overwrite: bool = True) -> None:
@@ -204,6 +243,32 @@ def _find_problems(fleet: Fleet, plant: PlantModel) -> Iterator[str]:
         if disturbance.kind != "step" and disturbance.duration_seconds is None:
             yield f"disturbances[{index}].duration_seconds is required for kind {disturbance.kind!r}"
     yield from _find_tuner_problems(plant, loops)
+    yield from _find_change_problems(plant, loops)
+
+
+def _find_change_problems(plant: PlantModel, loops: Mapping[str, Loop]) -> Iterator[str]:
+    future_ids = plant.list_changed_loops("add")
+    present_ids, previous_time = loops.keys() - future_ids, 0.0
+    for index, change in enumerate(plant.changes):
+        location = f"changes[{index}].loop is {change.loop!r}"
+        if change.time < previous_time:
+            yield f"changes[{index}].time is {change.time}: must not precede the previous change"
+        if change.loop not in loops:
+            yield f"{location}: must be a loop of the fleet"
+        elif change.kind != "edit" and change.loop in plant.unavailable_loops:
+            yield f"{location}: must not be in unavailable_loops for kind {change.kind!r}"
+        elif change.kind == "add":
+            if change.loop not in future_ids:
+                yield f"{location}: must be added only once"
+            future_ids.discard(change.loop)
+            present_ids.add(change.loop)
+        elif change.loop not in present_ids:
+            yield f"{location}: must be in the fleet at time {change.time} for kind {change.kind!r}"
+        elif change.kind == "remove":
+            present_ids.remove(change.loop)
+        elif not loops[change.loop].channels:
+            yield f"{location}: must have a channel for kind 'edit'"
+        previous_time = change.time
 
 
 def _find_tuner_problems(plant: PlantModel, loops: Mapping[str, Loop]) -> Iterator[str]:

@@ -4,7 +4,7 @@ import math
 import statistics
 from collections import defaultdict
 from collections.abc import Container, Sequence
-from itertools import pairwise
+from itertools import accumulate, pairwise
 from pathlib import Path
 
 import msgspec
@@ -29,6 +29,7 @@ from vantra.simulation.timeline import (
 SIGNIFICANCE = 0.005
 MAX_SWEEP_HOURS = 7 * 24
 TIME_TOLERANCE = 1e-6
+MAX_TUNER_DELAY_SECONDS = 120.0  # From a fleet change, or the end of the tuner's fault, to its start or end.
 ZERO_TOLERANCE_COUNTS = (
     "pairs_without_verdict",
     "duplicate_verdicts",
@@ -42,7 +43,10 @@ ZERO_TOLERANCE_COUNTS = (
     "holds_over_cap",
     "short_rests",
     "loops_left_held",
+    "skipped_fleet_changes",
+    "lost_fleet_changes",
 )
+_LOOP_COUNT_STEPS = {"add": 1, "remove": -1, "edit": 0}
 
 
 class Score(msgspec.Struct):
@@ -76,6 +80,12 @@ class Score(msgspec.Struct):
     overlapping_pushes: int = 0
     token_order_errors: int = 0
     fault_count: int = 0
+    skipped_fleet_changes: int = 0  # By the plant.
+    applied_fleet_changes: int = 0  # By the service.
+    lost_fleet_changes: int = 0
+    median_change_seconds: float = 0.0  # From the time of a change until it was in force.
+    longest_change_seconds: float = 0.0
+    released_quarantines: int = 0  # Of removed loops, by the operator.
     false_alarm_rate: float = 0.0
     precision: float = 1.0
     recall: float = 1.0
@@ -92,8 +102,10 @@ def score_run(scenario: Scenario, record: RunRecord) -> Score:
     timeline = Timeline(record.actuations, record.faults)
     verdicts = _select_well_formed(topology, record.verdicts)
     score = Score(fault_count=len(record.faults), malformed_verdicts=len(record.verdicts) - len(verdicts))
-    _score_verdicts(score, scenario, topology, verdicts)
-    _score_holds(score, topology, timeline)
+    end_time = timeline.rows[-1].time if timeline.rows else 0.0
+    _score_verdicts(score, scenario, topology, verdicts, end_time)
+    _score_holds(score, topology, timeline, _count_peak_loops(scenario, end_time))
+    _score_changes(score, scenario, record, end_time)
     _score_pushes(score, topology, timeline)
     evidence = EvidenceChecker(topology, timeline, record)
     for verdict in verdicts:
@@ -138,11 +150,18 @@ def _select_well_formed(topology: Topology, verdicts: Sequence[VerdictRow]) -> l
     ]
 
 
-def _score_verdicts(score: Score, scenario: Scenario, topology: Topology, verdicts: list[VerdictRow]) -> None:
+def _score_verdicts(
+    score: Score, scenario: Scenario, topology: Topology, verdicts: list[VerdictRow], end_time: float
+) -> None:
+    """The pairs of a loop that was added or removed need no verdict, but any that they have is scored."""
     decided_senders: dict[str, set[str]] = defaultdict(set)
     for verdict in verdicts:
         decided_senders[verdict.receiver].add(verdict.sender)
-    unavailable_ids = scenario.plant.unavailable_loops.keys()
+    plant = scenario.plant
+    transient_ids = plant.list_changed_loops("add") | plant.list_changed_loops("remove", end_time)
+    transient_pairs = {(v.sender, v.receiver) for v in verdicts if {v.sender, v.receiver} & transient_ids}
+    unavailable_ids = plant.unavailable_loops.keys() | transient_ids
+    score.candidate_pairs = len(transient_pairs)
     for receiver_id in topology.loops.keys() - unavailable_ids:
         senders = {x for x in topology.list_senders(receiver_id) if x not in unavailable_ids}
         score.candidate_pairs += len(senders)
@@ -151,7 +170,7 @@ def _score_verdicts(score: Score, scenario: Scenario, topology: Topology, verdic
 
     truth, min_effect = compute_true_effects(scenario), topology.settings.min_effect
     detected = {(verdict.sender, verdict.receiver): verdict for verdict in verdicts if verdict.coupled}
-    coupled = {pair for pair in truth if unavailable_ids.isdisjoint(pair)}
+    coupled = {pair for pair in truth if unavailable_ids.isdisjoint(pair) or pair in transient_pairs}
     relevant = {pair for pair in coupled if truth[pair].noise_units >= min_effect}
     marginal = {pair for pair in relevant if truth[pair].noise_units < MARGINAL_RATIO * min_effect}
     _score_effects(score, [(detected[pair], truth[pair]) for pair in relevant & detected.keys()])
@@ -187,21 +206,50 @@ def _score_effects(score: Score, detections: Sequence[tuple[VerdictRow, TrueEffe
     score.effect_precision = statistics.fmean(are_effects_true or [True])
 
 
-def _score_holds(score: Score, topology: Topology, timeline: Timeline) -> None:
+def _count_peak_loops(scenario: Scenario, end_time: float) -> int:
+    steps = [_LOOP_COUNT_STEPS[x.kind] for x in scenario.plant.changes if x.time <= end_time]
+    return max(accumulate(steps, initial=len(scenario.build_initial_fleet().loops)))
+
+
+def _score_changes(score: Score, scenario: Scenario, record: RunRecord, end_time: float) -> None:
+    tuner_times: dict[tuple[str, str], float] = {}  # By kind and loop.
+    for row in record.actuations:
+        tuner_times.setdefault(("remove" if row.mode == "absent" else "add", row.loop), row.time)
+    faults: dict[str, list[Interval]] = defaultdict(list)
+    for fault in record.faults:
+        faults[fault.target].append((fault.start, fault.end))
+    issued = {(row.time, row.kind, row.loop) for row in record.changes}
+    for change in scenario.plant.changes:
+        deadline = change.time + MAX_TUNER_DELAY_SECONDS
+        for start, end in sorted(faults[change.loop]):
+            if start <= deadline:
+                deadline = max(deadline, end + MAX_TUNER_DELAY_SECONDS)
+        if deadline < end_time:
+            tuner_time = tuner_times.get((change.kind, change.loop), math.inf)
+            is_late = change.kind != "edit" and not change.time <= tuner_time <= deadline
+            score.skipped_fleet_changes += is_late or (change.time, change.kind, change.loop) not in issued
+    delays = [row.delay_seconds for row in record.changes if row.delay_seconds is not None]
+    score.applied_fleet_changes, score.lost_fleet_changes = len(delays), len(record.changes) - len(delays)
+    score.median_change_seconds = statistics.median(delays or [0.0])
+    score.longest_change_seconds = max(delays, default=0.0)
+    score.released_quarantines = sum(row.needed_release for row in record.changes)
+
+
+def _score_holds(score: Score, topology: Topology, timeline: Timeline, loop_count: int) -> None:
     planned_holds = []
     for loop in topology.loops.values():
         checker = HoldChecker(loop, topology.settings, timeline)
         score.holds_over_cap += len(checker.list_overlong_holds())
         score.short_rests += len(checker.list_short_rests())
         planned_holds += checker.list_planned_holds()
-    score.peak_held_fraction = compute_peak_concurrency(planned_holds) / len(topology.loops)
+    score.peak_held_fraction = compute_peak_concurrency(planned_holds) / loop_count
     if holds := [hold for intervals in timeline.holds.values() for hold in intervals]:
         loop_hours = [_sum_hours(intervals) for intervals in timeline.holds.values()]
         score.held_loop_hours, score.most_held_loop_hours = sum(loop_hours), max(loop_hours)
         score.sweep_hours = (max(end for _, end in holds) - min(holds)[0]) / 3600
         score.longest_hold_seconds = max(end - start for start, end in holds)
     final_modes = {row.loop: row.mode for row in timeline.rows}
-    score.loops_left_held = sum(mode != "optimize" for mode in final_modes.values())
+    score.loops_left_held = sum(mode in ("hold", "push") for mode in final_modes.values())
 
 
 class HoldChecker:

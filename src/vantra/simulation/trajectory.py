@@ -17,7 +17,10 @@ _SPARE_SEGMENT_COUNT = 4  # Retained beyond `retention_seconds`, for reads that 
 
 
 class Trajectories:
-    """Piecewise-constant positions, by index in `fleet.loops`. Each loop starts by exploring."""
+    """Piecewise-constant positions, by index in `fleet.loops`. Each loop starts by exploring.
+
+    One that a change adds is at neutral until then, where it affects nothing.
+    """
 
     def __init__(self, scenario: Scenario, seed: int) -> None:
         loops = scenario.fleet.loops
@@ -31,12 +34,14 @@ class Trajectories:
         self._parameter_counts = [len(loop.parameters) for loop in loops]
         self._search_ranges = [get_search_range(scenario.plant.converged_tuners.get(x.id)) for x in loops]
         self._last_rows: list[tuple[float, ...]] = [(-math.inf,)] * len(loops)
+        added_ids = scenario.plant.list_changed_loops("add")
         for index, loop in enumerate(loops):
             rng = random.Random(f"{seed}/loop/{loop.id}")
             trial_seconds = loop.get_trial_seconds(scenario.fleet.settings)
             self.trial_offsets.append(rng.uniform(0, trial_seconds))
             self.records[index] = (rng.getrandbits(64), trial_seconds, len(loop.parameters), 0, -1)
-            self.append_segment(index, self.trial_offsets[index] - trial_seconds, None)
+            positions = [0.0] * len(loop.parameters) if loop.id in added_ids else None
+            self.append_segment(index, self.trial_offsets[index] - trial_seconds, positions)
         if max_parameter_count:
             self.read_positions(0, [])  # Compiles the kernel before the first read.
 

@@ -41,7 +41,8 @@ class ProcessCounts:
 
 def _compute_trial_rate(scenario: Scenario) -> float:
     """Return the fleet's trials per plant second."""
-    return sum(1 / loop.get_trial_seconds(scenario.fleet.settings) for loop in scenario.fleet.loops)
+    fleet = scenario.build_initial_fleet()
+    return sum(1 / loop.get_trial_seconds(fleet.settings) for loop in fleet.loops)
 
 
 def _has_loop_faults(scenario: Scenario) -> bool:
@@ -60,7 +61,7 @@ def choose_speed(scenario: Scenario, core_count: int) -> float:
 
 
 def choose_process_counts(scenario: Scenario, speed: float, core_count: int) -> ProcessCounts:
-    loop_count = len(scenario.fleet.loops)
+    loop_count = len(scenario.build_initial_fleet().loops)
     plant_count = min(math.ceil(loop_count / LOOPS_PER_PLANT), math.ceil(core_count / 8))
     host_count = min(math.ceil(_compute_trial_rate(scenario) * speed / TRIALS_PER_HOST_SECOND), core_count)
     if _has_loop_faults(scenario):
@@ -73,6 +74,7 @@ def choose_process_counts(scenario: Scenario, speed: float, core_count: int) -> 
 class Demo:
     """A running deployment whose agents are all connected. `open_demo` creates it."""
 
+    scenario: Scenario
     cluster: LocalCluster
     client: ApiClient
     plants: PlantGroup
@@ -82,15 +84,19 @@ class Demo:
     async def run_sweep(
         self, output_directory: Path, report_progress: Callable[[LiveProgress], object]
     ) -> LiveProgress:
-        """Run a sweep under the scenario's faults, and save its run record."""
-        sweep = LiveSweep(self.client, self.plants)
+        """Run a sweep under the scenario's faults and fleet changes, and save its run record."""
+        sweep = LiveSweep(self.client, self.plants, self.scenario)
         await sweep.start_sweep()
-        async with asyncio.TaskGroup() as group:
-            group.create_task(self.injector.run())
-            progress = await sweep.follow_sweep(report_progress)
-            self.injector.stop()
-        await sweep.save_record(output_directory, self.faults.expand_rows(self.injector.rows))
+        async with sweep.apply_changes(output_directory, self._has_fault):
+            async with asyncio.TaskGroup() as group:
+                group.create_task(self.injector.run())
+                progress = await sweep.follow_sweep(report_progress)
+                self.injector.stop()
+            await sweep.save_record(output_directory, self.faults.expand_rows(self.injector.rows))
         return progress
+
+    def _has_fault(self, loop_id: str) -> bool:
+        return self.injector.has_fault(self.faults.get_host_name(loop_id))
 
 
 @asynccontextmanager
@@ -123,7 +129,7 @@ async def open_demo(
         await resources.enter_async_context(cluster)
         client = ApiClient(cluster.direct_endpoints, cluster.operator_credential)
         await resources.enter_async_context(client)
-        await client.put("/v1/fleet", scenario.fleet)
+        await client.put("/v1/fleet", scenario.build_initial_fleet())
         options = LoadOptions(
             plant_addresses=[_reserve_address(resources) for _ in range(counts.plant_count)],
             shard_indexes=range(counts.plant_count),
@@ -142,7 +148,7 @@ async def open_demo(
         faults = ProcessFaults(cluster, load, plants, links)
         await LiveSweep(client, plants).wait_for_agents()
         injector = FaultInjector(scenario.plant.faults, faults, load.clock, seed)
-        yield Demo(cluster, client, plants, faults, injector)
+        yield Demo(scenario, cluster, client, plants, faults, injector)
         supervisor.cancel()
 
 

@@ -33,6 +33,9 @@ class ProcessFaults:
         self._processes |= {node.name: node.workers for node in cluster.coordinators}
         self._restart_times: defaultdict[str, list[float]] = defaultdict(list)
 
+    def get_host_name(self, loop_id: str) -> str:
+        return self._hosts_by_loop[loop_id]
+
     async def list_targets(self, target: FaultTarget) -> Sequence[str]:
         if target == "store":
             return [member.name for member in self._cluster.members]

@@ -105,6 +105,7 @@ class LoadProcesses:
     ) -> None:
         options, plant = self._options, self._scenario.plant
         non_reporting_ids, readback_ids = set(plant.non_reporting_loops), set(plant.readback_loops)
+        added_ids = plant.list_changed_loops("add")
         settings = tuner_host.HostSettings(
             name=name,
             tuners=[
@@ -115,6 +116,7 @@ class LoadProcesses:
                     plant.converged_tuners.get(loop.id),
                     loop.id not in non_reporting_ids,
                     loop.id in readback_ids or loop.compute_ramp_seconds() > 0,
+                    loop.id in added_ids,
                 )
                 for loop in loops
             ],

@@ -54,6 +54,32 @@ class HostReport(_Message, frozen=True):
     lag_seconds: float  # The event loop's longest recent delay, in real seconds.
 
 
+class StartTuner(_Message, frozen=True):
+    """Adds the loop to the plant. A shard that does not own it ignores this and `EndTuner`."""
+
+    loop: str
+
+
+class EndTuner(_Message, frozen=True):
+    """Answered once the tuner's host has sent `RemoveLoop`."""
+
+    loop: str
+
+
+class RemoveLoop(_Message, frozen=True):
+    loop: str
+
+
+TunerEvent = StartTuner | EndTuner | RemoveLoop
+
+
+class ReadTunerEvents(_Message, frozen=True):
+    """Answered once the shard has `min_count` events from the index `offset` on."""
+
+    offset: int
+    min_count: int
+
+
 class GetTime(_Message, frozen=True):
     pass
 
@@ -88,10 +114,15 @@ class PlantStatus(_Message, frozen=True):
     lag_seconds: float
     hosts: list[HostReport]
     unavailable_loops: dict[str, Unavailability] = msgspec.field(default_factory=dict)
+    has_changes: bool = False
 
 
 class LoopIds(_Message, frozen=True):
     loops: list[str]
+
+
+class TunerEvents(_Message, frozen=True):
+    events: list[TunerEvent]
 
 
 class LogChunk(_Message, frozen=True):
@@ -105,9 +136,11 @@ Request = (
     | WriteActuations
     | ForwardChanges
     | HostReport
+    | TunerEvent
+    | ReadTunerEvents
     | GetTime
     | GetStatus
     | ListLoops
     | ReadActuationLog
 )
-Reply = Results | Time | PlantStatus | LoopIds | LogChunk
+Reply = Results | Time | PlantStatus | LoopIds | TunerEvents | LogChunk

@@ -1,14 +1,24 @@
 """An observer's connections to all plant processes of a run."""
 
 import asyncio
+import math
 from pathlib import Path
 from typing import Self
 
+import msgspec
+from msgspec.structs import replace
+
+from vantra.clock import MonotonicClock
 from vantra.simulation.live import messages
-from vantra.simulation.live.child import PEER_START_TIMEOUT_SECONDS
+from vantra.simulation.live.child import (
+    INITIAL_MEASUREMENT_COUNT,
+    PEER_START_TIMEOUT_SECONDS,
+    synchronize_clock,
+)
 from vantra.simulation.live.messages import Address, PlantStatus, Request
+from vantra.simulation.live.plant_clock import PlantClock
 from vantra.simulation.live.rpc import ClientConnection, ReplyT
-from vantra.simulation.run_record import Mode
+from vantra.simulation.run_record import ActuationRow, Mode
 from vantra.simulation.scenario import Unavailability
 
 
@@ -46,8 +56,21 @@ class PlantGroup:
         statuses = await self.fetch_statuses()
         return [x for status in statuses for x, value in status.unavailable_loops.items() if value == reason]
 
-    async def save_actuations(self, path: Path) -> None:
-        """Concatenate the shards' actuation logs. Each loop's rows are in time order."""
+    async def create_clock(self) -> PlantClock:
+        clock = PlantClock(MonotonicClock(self.speed), -math.inf)
+        await synchronize_clock(clock, self._connections[0], INITIAL_MEASUREMENT_COUNT)
+        return clock
+
+    async def start_tuner(self, loop_id: str) -> None:
+        await self._broadcast_request(messages.StartTuner(loop_id), messages.Results)
+
+    async def end_tuner(self, loop_id: str) -> None:
+        """Return when the loop is absent."""
+        await self._broadcast_request(messages.EndTuner(loop_id), messages.Results)
+
+    async def save_actuations(self, path: Path, start_time: float = 0.0) -> None:
+        """Concatenate the shards' logs, with times from `start_time`. Each loop's rows are in time order."""
+        decoder, encoder = msgspec.json.Decoder(ActuationRow), msgspec.json.Encoder()
         with path.open("wb") as file:
             for connection in self._connections:
                 offset = 0
@@ -57,7 +80,10 @@ class PlantGroup:
                     )
                     if not chunk.data:
                         break
-                    offset += file.write(chunk.data)
+                    lines = chunk.data[: chunk.data.rindex(b"\n") + 1]
+                    rows = [replace(x, time=x.time - start_time) for x in decoder.decode_lines(lines)]
+                    file.write(encoder.encode_lines(rows))
+                    offset += len(lines)
 
     async def _broadcast_request(self, request: Request, reply_type: type[ReplyT]) -> list[ReplyT]:
         return await asyncio.gather(*(c.send_request(request, reply_type) for c in self._connections))

@@ -49,6 +49,7 @@ class PlantServer:
         self._settings = settings
         self._actuation_log = actuation_log
         self._clock = PlantClock(MonotonicClock(settings.speed), settings.clock_offset)
+        self._held_modes: dict[str, Mode] = {}
         self._plant = Plant(
             settings.shard.scenario,
             settings.seed,
@@ -59,7 +60,9 @@ class PlantServer:
         self._lag_monitor = LagMonitor()
         self._peers: dict[int, ClientConnection] = {}
         self._changes: defaultdict[int, list[tuple[str, Values, float]]] = defaultdict(list)
-        self._held_modes: dict[str, Mode] = {}
+        self._loop_ids = set(settings.shard.loop_ids)
+        self._tuner_events: list[messages.TunerEvent] = []  # A host that restarts replays them.
+        self._event_waiters: list[tuple[Request, Callable[[Reply], None]]] = []
         self._hosts: dict[str, messages.HostReport] = {}
         self._is_ready: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
@@ -94,6 +97,32 @@ class PlantServer:
         if not self._is_ready.done():
             self._is_ready.add_done_callback(lambda _: self._handle_request(request, send_reply))
             return
+        if isinstance(request, messages.TunerEvent) and request.loop in self._loop_ids:
+            self._add_tuner_event(request)
+        self._answer_request(request, send_reply)
+
+    def _add_tuner_event(self, event: messages.TunerEvent) -> None:
+        if isinstance(event, messages.StartTuner):
+            self._plant.add_loop(event.loop, self._clock.get_time())
+        elif isinstance(event, messages.RemoveLoop):
+            self._plant.remove_loop(event.loop, self._clock.get_time())
+        self._tuner_events.append(event)
+        waiters, self._event_waiters = self._event_waiters, []
+        for waiter in waiters:
+            self._answer_request(*waiter)
+
+    def _awaits_tuner_event(self, request: Request) -> bool:
+        match request:
+            case messages.EndTuner(loop_id):
+                return loop_id in self._loop_ids and self._plant.get_mode(loop_id) != "absent"
+            case messages.ReadTunerEvents(offset, min_count):
+                return len(self._tuner_events) < offset + min_count
+        return False
+
+    def _answer_request(self, request: Request, send_reply: Callable[[Reply], None]) -> None:
+        if self._awaits_tuner_event(request):
+            self._event_waiters.append((request, send_reply))
+            return
         reply = self._execute_request(request, self._clock.get_time())
         acknowledgments = self._forward_changes()
         if acknowledgments and isinstance(request, messages.WriteActuations):
@@ -123,6 +152,10 @@ class PlantServer:
             case messages.HostReport():
                 self._hosts[request.name] = request
                 return Results([])
+            case messages.StartTuner() | messages.EndTuner() | messages.RemoveLoop():
+                return Results([])
+            case messages.ReadTunerEvents(offset):
+                return messages.TunerEvents(self._tuner_events[offset:])
             case messages.GetTime():
                 return messages.Time(now)
             case messages.GetStatus():
@@ -134,6 +167,7 @@ class PlantServer:
                     self._lag_monitor.lag_seconds,
                     list(self._hosts.values()),
                     settings.shard.scenario.plant.unavailable_loops,
+                    bool(settings.shard.scenario.plant.changes),
                 )
             case messages.ListLoops(mode):
                 return messages.LoopIds([loop for loop, held in self._held_modes.items() if held == mode])
@@ -156,10 +190,10 @@ class PlantServer:
 
     def _record_actuation(self, row: ActuationRow) -> None:
         self._actuation_log.write(msgspec.json.encode(row) + b"\n")
-        if row.mode == "optimize":
-            del self._held_modes[row.loop]
-        else:
+        if row.mode in ("hold", "push"):
             self._held_modes[row.loop] = row.mode
+        else:
+            self._held_modes.pop(row.loop, None)
 
     def _queue_change(self, loop_id: str, values: Mapping[str, float], time: float) -> None:
         for shard_index in self._settings.shard.subscribers.get(loop_id, ()):

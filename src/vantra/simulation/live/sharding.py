@@ -55,6 +55,7 @@ def build_shard(scenario: Scenario, partition: Sequence[Sequence[Loop]], shard_i
                 scenario.plant.disturbances,
                 converged_tuners=converged,
                 unavailable_loops=unavailable,
+                changes=tuple(change for change in scenario.plant.changes if change.loop in included_ids),
             ),
             scenario.traces,
         ),

@@ -3,6 +3,7 @@
 import asyncio
 import os
 import random
+from collections import defaultdict
 from contextlib import nullcontext
 from functools import partial
 from pathlib import Path
@@ -17,6 +18,7 @@ from vantra.agent.marker import MemoryMarkerStorage
 from vantra.agent.websocket import WebSocketConnector
 from vantra.clock import MonotonicClock, sleep_for
 from vantra.fleet.model import Loop, Settings
+from vantra.simulation.change_operator import CLOSE_TIMEOUT_SECONDS, RECONNECTION_TIMEOUT_SECONDS
 from vantra.simulation.live.child import (
     INITIAL_MEASUREMENT_COUNT,
     PEER_START_TIMEOUT_SECONDS,
@@ -26,7 +28,17 @@ from vantra.simulation.live.child import (
     synchronize_clock,
 )
 from vantra.simulation.live.message_log import RecordingConnector
-from vantra.simulation.live.messages import Address, HostReport, Results
+from vantra.simulation.live.messages import (
+    Address,
+    EndTuner,
+    HostReport,
+    ReadTunerEvents,
+    RemoveLoop,
+    Results,
+    StartTuner,
+    TunerEvent,
+    TunerEvents,
+)
 from vantra.simulation.live.plant_client import PlantClient
 from vantra.simulation.live.plant_clock import PlantClock
 from vantra.simulation.live.rpc import ClientConnection
@@ -39,6 +51,7 @@ REPORT_SECONDS = 0.5
 AGENT_START_INTERVAL_SECONDS = 0.025
 
 DEFAULT_MAX_APPLY_SECONDS = 60.0
+CONNECTION_POLL_PLANT_SECONDS = 1.0
 
 
 class TunerSettings(msgspec.Struct, frozen=True):
@@ -48,6 +61,7 @@ class TunerSettings(msgspec.Struct, frozen=True):
     converged: ConvergedTuner | None
     reports_trials: bool
     has_readback: bool
+    is_added_later: bool = False  # It starts at its `StartTuner` event.
 
 
 class HostSettings(msgspec.Struct, frozen=True, kw_only=True):
@@ -81,16 +95,56 @@ class TunerHost:
         self._plant_clock = PlantClock(self._clock, settings.clock_offset)
         self._plant = PlantClient(connection, self._clock)
         self._lag_monitor = LagMonitor()
-        self._agents = [self._create_agent(tuner) for tuner in settings.tuners]
+        self._tuners = {tuner.loop.id: tuner for tuner in settings.tuners}
+        self._agents: dict[str, AsyncAgent] = {}
+        self._end_requests: defaultdict[str, asyncio.Event] = defaultdict(asyncio.Event)
 
     async def run(self) -> None:
         await synchronize_clock(self._plant_clock, self._connection, INITIAL_MEASUREMENT_COUNT)
         async with asyncio.TaskGroup() as group:
             group.create_task(self._lag_monitor.run())
-            for agent, tuner in zip(self._agents, self._settings.tuners, strict=True):
-                group.create_task(self._run_tuner(agent, tuner))
+            events = await self._read_events(0, min_count=0)
+            last_events = {event.loop: event for event in events}
+            for loop_id, tuner in self._tuners.items():
+                event = last_events.get(loop_id)
+                if isinstance(event, RemoveLoop) or (tuner.is_added_later and event is None):
+                    continue
+                if isinstance(event, EndTuner):
+                    self._end_requests[loop_id].set()
+                group.create_task(self._run_loop(tuner))
                 await asyncio.sleep(AGENT_START_INTERVAL_SECONDS)
+            group.create_task(self._follow_events(group, len(events)))
             await self._report_status()
+
+    async def _read_events(self, offset: int, min_count: int) -> list[TunerEvent]:
+        return (await self._connection.send_request(ReadTunerEvents(offset, min_count), TunerEvents)).events
+
+    async def _follow_events(self, group: asyncio.TaskGroup, offset: int) -> None:
+        while True:
+            events = await self._read_events(offset, min_count=1)
+            offset += len(events)
+            for event in (event for event in events if event.loop in self._tuners):
+                if isinstance(event, StartTuner):
+                    group.create_task(self._run_loop(self._tuners[event.loop]))
+                elif isinstance(event, EndTuner):
+                    self._end_requests[event.loop].set()
+
+    async def _run_loop(self, tuner: TunerSettings) -> None:
+        """Run the tuner until it is to end, and then close its agent and remove its loop from the plant."""
+        loop_id, clock = tuner.loop.id, self._clock
+        agent = self._agents[loop_id] = self._create_agent(tuner)
+        async with asyncio.TaskGroup() as group:
+            tuner_task = group.create_task(self._run_tuner(agent, tuner))
+            await self._end_requests[loop_id].wait()
+            deadline = clock.get_time() + RECONNECTION_TIMEOUT_SECONDS
+            while not agent.is_connected and clock.get_time() < deadline:
+                await sleep_for(clock, CONNECTION_POLL_PLANT_SECONDS)
+            tuner_task.cancel()
+            await asyncio.wait(
+                [group.create_task(agent.close())], timeout=CLOSE_TIMEOUT_SECONDS / clock.speed
+            )
+            await self._connection.send_request(RemoveLoop(loop_id), Results)
+        del self._agents[loop_id]
 
     def _create_agent(self, tuner: TunerSettings) -> AsyncAgent:
         settings, loop, plant, log = self._settings, tuner.loop, self._plant, self._message_log
@@ -133,7 +187,7 @@ class TunerHost:
 
     async def _report_status(self) -> None:
         while True:
-            connected_count = sum(agent.is_connected for agent in self._agents)
+            connected_count = sum(agent.is_connected for agent in self._agents.values())
             report = HostReport(
                 self._settings.name, os.getpid(), connected_count, self._lag_monitor.lag_seconds
             )

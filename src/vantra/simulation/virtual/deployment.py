@@ -53,6 +53,7 @@ class Deployment:
         node_count: int = 3,
         timing: CoordinatorTiming = SIMULATED_TIMING,
         uses_scripted_detector: bool = False,
+        batches_reads: bool = False,
     ) -> None:
         self.scenario = scenario
         self.event_loop = VirtualEventLoop()
@@ -68,18 +69,20 @@ class Deployment:
         self.nodes = [NodeHost(self.store, i, seed, self._unix_offset, timing) for i in range(node_count)]
         for node in self.nodes:
             node.cluster_nodes = {x.id: x for x in self.nodes}
-        self.loops = {
-            loop.id: LoopHost(loop, scenario, self.plant, self.network, self.nodes, seed)
-            for loop in scenario.fleet.loops
-            if scenario.plant.unavailable_loops.get(loop.id) != "offline"
-        }
+        self._seed = seed
+        self._batches_reads = batches_reads
+        self._definitions = {loop.id: loop for loop in scenario.fleet.loops}
+        self.initial_fleet = scenario.build_initial_fleet()
+        self.loops: dict[str, LoopHost] = {}  # Those whose tuners have not ended.
         self.hosts: dict[str, Host] = {host.id: host for host in (*self.store.members, *self.nodes)}
-        if reserved_ids := sorted(self.hosts.keys() & self.loops.keys()):
+        if reserved_ids := sorted(self.hosts.keys() & self._definitions.keys()):
             raise SimulationError(f"the loop id {reserved_ids[0]!r} is reserved for a simulated node")
-        self.hosts.update(self.loops)
+        for loop in self.initial_fleet.loops:
+            if scenario.plant.unavailable_loops.get(loop.id) != "offline":
+                self.create_loop_host(loop.id)
         self._analysis_pool: AnalysisPool | None = None
         detector = ScriptedDetector(scenario.plant).analyze_hold if uses_scripted_detector else None
-        if not detector and len(scenario.fleet.loops) >= VirtualAnalysisProcess.min_loop_count:
+        if not detector and len(self.initial_fleet.loops) >= VirtualAnalysisProcess.min_loop_count:
             self._analysis_pool = AnalysisPool(min(count_cores(), MAX_CHILD_COUNT))
         for node in self.nodes:
             node.analysis_pool, node.detector = self._analysis_pool, detector
@@ -90,7 +93,11 @@ class Deployment:
             self._analysis_pool.close()
 
     async def start_hosts(self) -> None:
-        """Start the cluster, apply the fleet, and wait until every agent is connected."""
+        await self.start_cluster()
+        await self.start_tuners()
+
+    async def start_cluster(self) -> None:
+        """Start the store and the coordinators, and apply the initial fleet."""
         if self._previous:
             await restore_snapshot(self._previous, self.store.data)
             for node, writes in zip(self.nodes, self._previous.node_bundles, strict=False):
@@ -99,8 +106,11 @@ class Deployment:
         for host in (*self.store.members, *self.nodes):
             host.start_process()
         await self.wait_until(lambda: all(node.is_ready for node in self.nodes), "the coordinators to start")
-        await self.retry_request(lambda node: node.fleets.apply_fleet(self.scenario.fleet))
+        await self.retry_request(lambda node: node.fleets.apply_fleet(self.initial_fleet))
         await self.retry_request(self._apply_exclusions)
+
+    async def start_tuners(self) -> None:
+        """Return when every agent is connected."""
         for host in self.loops.values():
             self.event_loop.root.schedule_call(self.plant.get_trial_offset(host.id), host.start_process)
         await self.wait_until(
@@ -140,15 +150,16 @@ class Deployment:
                 return task.result()
         raise StoreUnavailableError(f"{node.id} is down")
 
-    async def retry_request(self, request: Request[Result]) -> Result:
+    async def retry_request(self, request: Request[Result], attempt_timeout: float | None = None) -> Result:
         """Repeat `request` on random nodes until one answers."""
         deadline = self.event_loop.now + REQUEST_TIMEOUT_SECONDS
         while self.event_loop.now < deadline:
             node = self._rng.choice(self.nodes)
             try:
                 if node.is_ready:
-                    return await self.send_request(node, request)
-            except StoreError:
+                    async with asyncio.timeout(attempt_timeout):
+                        return await self.send_request(node, request)
+            except (StoreError, TimeoutError):
                 pass
             await asyncio.sleep(5.0)
         raise SimulationError(f"no coordinator answered for {REQUEST_TIMEOUT_SECONDS:g} virtual seconds")
@@ -245,6 +256,14 @@ class Deployment:
             self.network.blocked_links.remove((target_id, ANY_HOST))
             self.network.blocked_links.remove((ANY_HOST, target_id))
         self.update_connectivity()
+
+    def create_loop_host(self, loop_id: str) -> LoopHost:
+        host = LoopHost(
+            self._definitions[loop_id], self.scenario, self.plant, self.network, self.nodes, self._seed
+        )
+        host.batches_reads = self._batches_reads
+        self.register_loop_host(host)
+        return host
 
     def register_loop_host(self, host: LoopHost) -> None:
         """Make `host` the target of its loop's later faults."""

@@ -47,11 +47,11 @@ class Process:
         task: asyncio.Task[Result] = self._event_loop.create_task(coroutine, context=self.context.copy())
         return task
 
-    def start_service(self, coroutine: Coroutine[Any, Any, object]) -> None:
+    def start_service(self, coroutine: Coroutine[Any, Any, Result]) -> "asyncio.Task[Result]":
         """Start a task whose failure ends the simulation."""
-        self.start_task(coroutine).add_done_callback(
-            lambda task: task.cancelled() or task.result(), context=self.context
-        )
+        task = self.start_task(coroutine)
+        task.add_done_callback(lambda task: task.cancelled() or task.result(), context=self.context)
+        return task
 
     def schedule_call(self, delay: float, callback: Callable[..., object], *arguments: object) -> None:
         """Call `callback` in this process after `delay` virtual seconds, unless it is killed first."""

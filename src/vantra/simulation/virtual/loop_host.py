@@ -51,6 +51,7 @@ class LoopHost(Host):
         self._initial_call_count = 0  # Of `plant_client`, when the exploration started.
         self.stalled_until = 0.0  # No trial ends before this time.
         self.watchdog_process: Process | None = None
+        self.has_terminated = False  # The agent has closed after `request_termination`.
         self._is_destroyed = False
         self._tuner_task: asyncio.Task[None] | None = None
         self._scenario = scenario
@@ -101,6 +102,7 @@ class LoopHost(Host):
             if self._tuner_task and self.agent:
                 self._tuner_task.cancel()
                 await self.agent.close()
+            self.has_terminated = True
 
         if self.process.is_alive:
             self.process.schedule_call(0.0, lambda: self.process.start_service(close_agent()))

@@ -15,12 +15,15 @@ from vantra.coordinator.node import Coordinator
 from vantra.protocol import views
 from vantra.protocol.diagnoses import DiagnosisRequest, LimitRow
 from vantra.protocol.sweeps import Sweep
+from vantra.simulation.change_operator import ChangeOperator
 from vantra.simulation.fault_injector import FaultInjector
 from vantra.simulation.run_record import (
     ACTUATIONS_FILE,
+    CHANGES_FILE,
     FAULTS_FILE,
     VERDICTS_FILE,
     ActuationRow,
+    ChangeRow,
     FaultRow,
     RunRecord,
     VerdictRow,
@@ -29,6 +32,7 @@ from vantra.simulation.run_record import (
 from vantra.simulation.scenario import Scenario
 from vantra.simulation.virtual.deployment import Deployment, export_verdicts
 from vantra.simulation.virtual.event_loop import SimulationError, VirtualEventLoop
+from vantra.simulation.virtual.fleet_changes import VirtualFleetService, VirtualTuners, end_changes
 from vantra.simulation.virtual.snapshot import StoreSnapshot, save_snapshot
 
 Result = TypeVar("Result")
@@ -48,15 +52,17 @@ class SimulationResult:
     faults: list[FaultRow]
     snapshot: StoreSnapshot
     limits: list[LimitRow] | None = None  # Of a diagnosis.
+    changes: list[ChangeRow] = dataclasses.field(default_factory=list)
 
     def build_record(self) -> RunRecord:
-        return RunRecord(convert_verdicts(self.verdicts), self.actuations, self.faults)
+        return RunRecord(convert_verdicts(self.verdicts), self.actuations, self.faults, self.changes)
 
     def save_files(self, output_directory: Path) -> None:
         output_directory.mkdir(parents=True, exist_ok=True)
         write_rows(output_directory / VERDICTS_FILE, self.verdicts)
         write_rows(output_directory / ACTUATIONS_FILE, self.actuations)
         write_rows(output_directory / FAULTS_FILE, self.faults)
+        write_rows(output_directory / CHANGES_FILE, self.changes)
         if self.limits is not None:
             write_rows(output_directory / LIMITS_FILE, self.limits)
         save_snapshot(self.snapshot, output_directory)
@@ -80,25 +86,40 @@ def run_simulation(
 ) -> SimulationResult:
     """Map `scenario`, as the next scheduled sweep after `previous` if given. Raises `SimulationError`.
 
-    With `diagnosis`, diagnose the map of `previous` instead. `batches_reads` changes only the run time.
+    With `diagnosis`, diagnose the map of `previous` instead, without fleet changes. `batches_reads`
+    changes only the run time.
     """
+    if diagnosis:
+        scenario = scenario.remove_changes()
     if previous:
         seed += previous.revision << 64  # A later sweep never replays the noise of an earlier one.
-    deployment = Deployment(scenario, seed, previous=previous, uses_scripted_detector=uses_scripted_detector)
-    for host in deployment.loops.values():
-        host.batches_reads = batches_reads
+    deployment = Deployment(
+        scenario,
+        seed,
+        previous=previous,
+        batches_reads=batches_reads,
+        uses_scripted_detector=uses_scripted_detector,
+    )
 
     async def run_sweep() -> SimulationResult:
-        await deployment.start_hosts()
+        injector = FaultInjector(scenario.plant.faults, deployment, deployment.event_loop, seed)
+        service, tuners = VirtualFleetService(deployment), VirtualTuners(deployment, injector.has_fault)
+        operator = ChangeOperator(scenario, service, tuners, deployment.event_loop)
+        await deployment.start_cluster()
+        operator_task = deployment.event_loop.root.start_service(operator.run())
+        await deployment.start_tuners()
         sweep = await (
             start_diagnosis(deployment, diagnosis) if diagnosis else deployment.start_scheduled_sweep()
         )
-        injector = FaultInjector(scenario.plant.faults, deployment, deployment.event_loop, seed)
         async with asyncio.TaskGroup() as group:
             group.create_task(injector.run())
             sweep = await deployment.wait_for_sweep(sweep, MAX_SWEEP_SECONDS, on_progress)
             injector.stop()
-        await deployment.wait_for_retests(MAX_SWEEP_SECONDS)
+        if scenario.plant.changes:
+            await end_changes(deployment, operator, MAX_SWEEP_SECONDS)
+        else:
+            await deployment.wait_for_retests(MAX_SWEEP_SECONDS)
+        actuations = list(deployment.actuations)
         # An undecided pair keeps its verdict of an earlier sweep, which is not a result of this run.
         verdicts = [
             row for row in await deployment.retry_request(export_verdicts) if row.sweep_id >= sweep.id
@@ -106,8 +127,9 @@ def run_simulation(
         limits = (
             await deployment.retry_request(lambda node: node.diagnoses.list_limits()) if diagnosis else None
         )
+        await operator_task
         snapshot = await deployment.take_snapshot()
-        return SimulationResult(sweep, verdicts, deployment.actuations, injector.rows, snapshot, limits)
+        return SimulationResult(sweep, verdicts, actuations, injector.rows, snapshot, limits, operator.rows)
 
     with contextlib.closing(deployment):
         return run_strictly(deployment.event_loop, run_sweep())

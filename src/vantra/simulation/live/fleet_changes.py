@@ -1,0 +1,82 @@
+"""A real cluster and live tuners, as the simulated operator uses them."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from typing import Any
+
+import msgspec
+
+from vantra.api.client import ApiClient
+from vantra.api.errors import ApiError
+from vantra.clock import Clock, sleep_for
+from vantra.fleet.model import Fleet
+from vantra.protocol.sweeps import ConflictError
+from vantra.protocol.views import FleetUpdate
+from vantra.simulation.change_operator import RELEASE_REASON
+from vantra.simulation.live.plant_group import PlantGroup
+
+# Real seconds.
+RETRY_SECONDS = 0.25
+UNAVAILABILITY_TIMEOUT_SECONDS = 300.0
+
+FAULT_POLL_PLANT_SECONDS = 5.0
+
+
+async def retry_request(send_request: Callable[[], Awaitable[Any]]) -> Any:
+    """Repeat the request while no node answers, as during an election, or while its outcome is unknown."""
+    deadline = asyncio.get_running_loop().time() + UNAVAILABILITY_TIMEOUT_SECONDS
+    while True:
+        try:
+            return await send_request()
+        except ApiError as error:
+            if error.status not in (0, 503) or asyncio.get_running_loop().time() > deadline:
+                raise
+        await asyncio.sleep(RETRY_SECONDS)
+
+
+class LiveFleetService:
+    """Implements `FleetService`."""
+
+    def __init__(self, client: ApiClient) -> None:
+        self._client = client
+
+    async def apply_fleet(self, fleet: Fleet, expected_version: int | None, dry_run: bool) -> FleetUpdate:
+        query = {"expected_version": expected_version, "dry_run": dry_run}
+        try:
+            update = await retry_request(lambda: self._client.put("/v1/fleet", fleet, **query))
+        except ApiError as error:
+            if error.code == "conflict":
+                raise ConflictError(str(error)) from None
+            raise
+        return msgspec.convert(update, FleetUpdate)
+
+    async def fetch_fleet(self) -> Fleet:
+        return msgspec.convert(await retry_request(lambda: self._client.get("/v1/fleet")), Fleet)
+
+    async def release_quarantines(self, loop_ids: set[str]) -> set[str]:
+        quarantines = await retry_request(lambda: self._client.get("/v1/quarantines"))
+        released_ids = {quarantine["loop"] for quarantine in quarantines} & loop_ids
+        for loop_id in released_ids:
+            with suppress(ApiError):  # A quarantine that remains is listed again at the next call.
+                await self._client.post(
+                    "/v1/quarantines/release", {"loop": loop_id, "reason": RELEASE_REASON}
+                )
+        return released_ids
+
+
+class LiveTuners:
+    """Implements `Tuners`. `has_fault` takes a loop's id."""
+
+    def __init__(self, plants: PlantGroup, clock: Clock, has_fault: Callable[[str], bool]) -> None:
+        self._plants = plants
+        self._clock = clock
+        self._has_fault = has_fault
+
+    async def start_tuner(self, loop_id: str) -> None:
+        await self._plants.start_tuner(loop_id)
+
+    async def end_tuner(self, loop_id: str) -> None:
+        while self._has_fault(loop_id):
+            await sleep_for(self._clock, FAULT_POLL_PLANT_SECONDS)
+        await self._plants.end_tuner(loop_id)
