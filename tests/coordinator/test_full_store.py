@@ -67,10 +67,10 @@ def test_cancellation_on_a_full_store_frees_space_and_closes_every_pair(harness,
 def test_refused_save_is_repeated_without_its_analysis(harness, monkeypatch):
     analyzed, analyze_stored_hold = [], analyzer.analyze_stored_hold
 
-    def analyze_and_fill_store(state, observation, context):
+    def analyze_and_fill_store(state, observation, context, detector):
         harness.store.is_full |= not analyzed
         analyzed.append((observation.round_id, observation.loop))
-        return analyze_stored_hold(state, observation, context)
+        return analyze_stored_hold(state, observation, context, detector)
 
     monkeypatch.setattr(analyzer, "analyze_stored_hold", analyze_and_fill_store)
 

@@ -30,10 +30,10 @@ def test_reduced_push_below_one_step_leaves_its_pairs_undecided_for_the_guardrai
 def test_detector_that_always_fails_is_named_instead_of_the_agent(monkeypatch, failing_loops):
     analyze_stored_hold = analyzer.analyze_stored_hold
 
-    def fail_analysis(state, observation, context):
+    def fail_analysis(state, observation, context, detector):
         if observation.loop in failing_loops:
             raise FloatingPointError
-        return analyze_stored_hold(state, observation, context)
+        return analyze_stored_hold(state, observation, context, detector)
 
     monkeypatch.setattr(analyzer, "analyze_stored_hold", fail_analysis)
     harness = SweepHarness()

@@ -20,9 +20,9 @@ from vantra.store.rounds import get_header_key, get_plan_key
 def analyzed_logs(monkeypatch):
     logs, analyze = {}, analyzer.analyze_stored_hold
 
-    def record_logs(state, observation, context):
+    def record_logs(state, observation, context, detector):
         logs.update(context.trial_logs)
-        return analyze(state, observation, context)
+        return analyze(state, observation, context, detector)
 
     monkeypatch.setattr(analyzer, "analyze_stored_hold", record_logs)
     return logs

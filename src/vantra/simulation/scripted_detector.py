@@ -21,6 +21,7 @@ from vantra.detection.inference import phases
 from vantra.detection.inference.phases import CompletedPush, Push
 from vantra.detection.inference.screening import compute_first_deficit
 from vantra.detection.ledger import Ledger
+from vantra.detection.plan_changes import compare_neighborhoods, list_members, list_unplanned_senders
 from vantra.detection.receiver import summarize_demand
 from vantra.detection.signal.own_lag import OwnLag
 from vantra.detection.signal.responses import LagRange
@@ -56,7 +57,7 @@ class ScriptedDetector:
         index = context.round_index
         is_current = observation.round_id > state.last_round_id and index.plan.sweep_id == state.sweep_id
         if not is_current or observation.loop not in index.holds:
-            return HoldAnalysis(state, summarize_demand(index.topology, state), [], [], {})
+            return HoldAnalysis(state, summarize_demand(context.current_topology, state), [], [], {})
         return _ScriptedHold(self, state, observation, context).analyze_channels()
 
 
@@ -65,15 +66,24 @@ class _ScriptedHold:
         self, truth: ScriptedDetector, state: ReceiverState, observation: Observation, context: HoldContext
     ) -> None:
         self._truth, self._state, self._observation, self._context = truth, state, observation, context
-        self._ledger = Ledger(context.round_index.topology, state)
+        self._ledger = Ledger(context.current_topology, state)
+        self._planned = context.round_index.topology
+        self._changes = compare_neighborhoods(self._planned, context.current_topology, state.receiver)
         self._hold = context.round_index.holds[observation.loop]
-        self._pushes, self._voids = phases.list_pushes(observation, context)
+        pushes, self._voids = phases.list_pushes(observation, context)
+        self._pushes = [
+            Push(x.sender, x.resources, x.start, x.end)
+            if x.sender in self._changes.invalidated_senders
+            else x
+            for x in pushes
+        ]
         self._verdicts = {verdict.sender: verdict for verdict in state.verdicts}
         self._traces: list[EvidenceTrace] = []
 
     def analyze_channels(self) -> HoldAnalysis:
         ledger, version = self._ledger, self._state.version + 1
-        if self._observation.times and ledger.is_current and ledger.is_open.any():
+        is_current = ledger.is_current and ledger.loop.id not in self._changes.invalidated_receivers
+        if self._observation.times and is_current and ledger.is_open.any():
             for channel in ledger.channels:
                 self._calibrate_channel(channel)
                 self._analyze_channel(channel)
@@ -159,6 +169,8 @@ class _ScriptedHold:
         required = {
             pairs[x].sender for x in self._ledger.mark_required_senders(channel).nonzero()[0]
         } - exempt
+        required &= list_members(self._planned, self._ledger, channel) & self._ledger.topology.loops.keys()
+        required.difference_update(self._changes.invalidated_senders)
         if all(x in holds and holds[x][0] <= train.start and train.end <= holds[x][1] for x in required):
             return True
         self._voids[push.experiment.id] = VoidReason.REQUIRED_LOOP_NOT_HELD
@@ -250,7 +262,8 @@ class _ScriptedHold:
         sender, probe, effect, error = channel.tests[row].item()[:4]
         ledger, pair = self._ledger, self._ledger.pairs[sender]
         resources = set(ledger.loop.get_channel_resources(channel.configuration))
-        loops = ledger.topology.loops
+        loops = self._planned.loops
+        unheld = {x for x in self._hold.unavailable_loops if not resources.isdisjoint(loops[x].resources)}
         return Verdict(
             pair.sender,
             ledger.loop.id,
@@ -270,10 +283,8 @@ class _ScriptedHold:
             version=self._state.version + 1,
             sweep_id=self._state.sweep_id,
             decided_at=self._observation.end,
-            probe_count=loops[pair.sender].probe_count,
-            unheld_loops=tuple(
-                x for x in self._hold.unavailable_loops if not resources.isdisjoint(loops[x].resources)
-            ),
+            probe_count=ledger.topology.loops[pair.sender].probe_count,
+            unheld_loops=tuple(sorted(unheld | list_unplanned_senders(self._planned, ledger, channel))),
             evidence_spans=tuple(pair.spans),
         )
 
