@@ -76,3 +76,10 @@ def test_unavailable_loops_explore_throughout(directory):
 def test_invalid_previous_directory_is_reported_without_a_traceback(directory, tmp_path):
     arguments = ("simulate", directory / "scenario", "--previous", tmp_path, "--output", tmp_path / "run")
     assert run_vantra(*arguments, expected_status=1).stderr.startswith(f"error: {tmp_path} is not an output")
+
+
+def test_report_names_the_scripted_detector(directory, tmp_path):
+    arguments = "simulate", directory / "scenario", "--scripted-detector", "--output", tmp_path
+    assert "scripted detector" in run_vantra(*arguments).stdout
+    score = json.loads(run_vantra(*arguments, "--json").stdout)
+    assert (score["uses_scripted_detector"], score["violations"], score["misses"]) == (True, [], 0)

@@ -30,6 +30,12 @@ def simulate_sweep(
     runs_diagnosis: Annotated[
         bool, typer.Option("--diagnose", help="Diagnose the harmful couplings of --previous instead.")
     ] = False,
+    uses_scripted_detector: Annotated[
+        bool,
+        typer.Option(
+            "--scripted-detector", help="Take verdicts from the ground truth, to test coordination."
+        ),
+    ] = False,
     as_json: JsonOption = False,
 ) -> None:
     """Map a scenario in virtual time with the real agent and coordinator code, and score the result."""
@@ -52,6 +58,10 @@ def simulate_sweep(
     gc.enable()
     if runs_diagnosis and not previous_directory:
         raise CommandError("--diagnose needs --previous, the run whose map it diagnoses", 2)
+    if runs_diagnosis and uses_scripted_detector:
+        raise CommandError(
+            "--diagnose uses no detector, so it cannot be combined with --scripted-detector", 2
+        )
     try:
         scenario = load_scenario(scenario_directory)
         previous = load_snapshot(previous_directory) if previous_directory else None
@@ -79,6 +89,7 @@ def simulate_sweep(
                 previous=previous,
                 on_progress=show_progress,
                 diagnosis=DiagnosisRequest() if runs_diagnosis else None,
+                uses_scripted_detector=uses_scripted_detector,
             )
         except (SimulationError, ConflictError) as error:
             raise CommandError(str(error)) from error
@@ -90,8 +101,11 @@ def simulate_sweep(
             result.sweep.progress.held_hours_by_rule,
         )
         if as_json:
-            print_json(msgspec.to_builtins(map_score) | {"held_hours_by_rule": hours})
+            fields = {"held_hours_by_rule": hours, "uses_scripted_detector": uses_scripted_detector}
+            print_json(msgspec.to_builtins(map_score) | fields)
         else:
+            if uses_scripted_detector:
+                print("The scripted detector took these verdicts from the ground truth.")
             report_score(map_score)
             print_held_hours(hours)
     else:
