@@ -1,6 +1,7 @@
 """A restore brings back every key and never repeats a token."""
 
 import asyncio
+import gzip
 import random
 import shutil
 
@@ -15,7 +16,7 @@ from vantra.cluster.errors import ClusterError
 from vantra.cluster.store_format import READABLE_FORMATS, read_format
 from vantra.coordinator.membership.election import EPOCH_CODEC, EPOCH_KEY
 from vantra.store.chunks import CHUNK_BYTES, load_chunked, save_chunked
-from vantra.store.format import FIRST_FORMAT_VALUE, FORMAT_KEY, FORMAT_VALUE, RESTORING
+from vantra.store.format import FORMAT_KEY, FORMAT_VALUE, RESTORING
 from vantra.store.interface import Put, StoreUnavailableError
 from vantra.store.memory import MemoryStore
 from vantra.store.snapshot_reads import PIN_PREFIX
@@ -67,16 +68,22 @@ async def test_restore_replaces_only_an_interrupted_restore(backup_path):
     await store.commit([], [Put(FORMAT_KEY, RESTORING)])
     await load_backup(store, backup_path, UNIX_TIME)
     assert await store.get("existing") is None
-    assert await read_format(store) == FIRST_FORMAT_VALUE
+    assert await read_format(store) == FORMAT_VALUE
+
+
+def read_header(path):
+    with gzip.open(path) as stream:
+        return stream.readline()
 
 
 @pytest.mark.parametrize("stored_format", READABLE_FORMATS)
-async def test_backup_keeps_the_format_of_its_store(tmp_path, stored_format):
+async def test_backup_keeps_the_format_of_its_store_and_a_restore_migrates_it(tmp_path, stored_format):
     original, restored = MemoryStore(), MemoryStore()
     await original.commit([], [Put(FORMAT_KEY, stored_format)])
     await write_backup(original, tmp_path / "backup")
     await load_backup(restored, tmp_path / "backup", UNIX_TIME)
-    assert await read_format(restored) == stored_format
+    assert read_header(tmp_path / "backup") == b"vantra backup " + stored_format + b"\n"
+    assert await read_format(restored) == FORMAT_VALUE
 
 
 async def test_damaged_backup_is_refused(backup_path):
@@ -114,14 +121,14 @@ async def test_backup_has_the_format_of_its_snapshot(tmp_path):
     class SwitchingStore(MemoryStore):
         async def get_range(self, prefix, **options):
             if not prefix:
-                await self.commit([], [Put(FORMAT_KEY, FORMAT_VALUE), Put("format-2", b"")])
+                await self.commit([], [Put(FORMAT_KEY, FORMAT_VALUE), Put("migrated", b"")])
             return await super().get_range(prefix, **options)
 
     original, restored = SwitchingStore(), MemoryStore()
-    await original.commit([], [Put(FORMAT_KEY, FIRST_FORMAT_VALUE)])
+    await original.commit([], [Put(FORMAT_KEY, b"2")])
     await write_backup(original, tmp_path / "backup")
     await load_backup(restored, tmp_path / "backup", UNIX_TIME)
-    assert (await read_format(restored) == FORMAT_VALUE) == bool(await restored.get("format-2"))
+    assert (FORMAT_VALUE in read_header(tmp_path / "backup")) == bool(await restored.get("migrated"))
 
 
 async def test_cluster_is_restored_from_its_last_disk(cluster, tmp_path):

@@ -170,7 +170,7 @@ async def test_node_uses_existing_etcd(tmp_path):
         await cluster.write_keys()
         assert (await run_vantra("backup", directory, tmp_path / "backup"))[0] == 0
         await cluster.processes[0].stop()
-        for value, message in ((b"3", "the store has format b'3'"), (RESTORING, "incomplete restore")):
+        for value, message in ((b"4", "the store has format b'4'"), (RESTORING, "incomplete restore")):
             await cluster.store.commit([], [Put(FORMAT_KEY, value)])
             exit_code, output = await run_vantra("node", directory, "--workers=0")
             assert exit_code == 1 and message in output

@@ -16,8 +16,8 @@ from vantra.simulation.signal_kinds import SIGNAL_KINDS, build_uniform_scenario
 from vantra.store.batching import BatchingStore
 from vantra.store.interface import Compare, Delete, Put
 from vantra.store.memory import MemoryStore
-from vantra.store.receiver_states import decode_state, encode_state
-from vantra.store.receivers import prepare_write
+from vantra.store.receiver_states import encode_state
+from vantra.store.receivers import COUPLING_PREFIX, decode_couplings, prepare_write
 
 
 @pytest.fixture
@@ -116,8 +116,8 @@ async def test_analysis_process_drops_earlier_bounds_in_an_old_unit():
                 for x, context in results
             ]
             for analysis in await analyzer.analyze_holds(batch):
-                state = decode_state(replace(analysis.write.state, bundle=None))
-                couplings += [x for x in state.verdicts if x.coupled]
+                if row := analysis.write.records.get(COUPLING_PREFIX + analysis.write.receiver):
+                    couplings += decode_couplings(row)
             sweep.analyze_holds(results)
     finally:
         await analyzer.close()

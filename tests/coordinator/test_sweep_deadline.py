@@ -14,7 +14,7 @@ from vantra.protocol.sweeps import Blackout, ConflictError, PairScope, SweepPoli
 from vantra.protocol.verdicts import UndecidedReason
 from vantra.simulation.virtual.deployment import FIRST_UNIX_TIME
 from vantra.store.interface import Put
-from vantra.store.receivers import DEMAND_CODEC, DEMAND_PREFIX, decode_demand
+from vantra.store.receivers import DEMAND_PREFIX, decode_demand, encode_demand
 
 
 @pytest.mark.parametrize("deadline_seconds", [1800.0, 3000.0])
@@ -133,7 +133,7 @@ def test_demand_with_an_unusable_payload_is_rebuilt():
         await harness.call_service("sweeps.pause_sweep")
         await asyncio.sleep(HOUR)
         for entry in (await harness.store.data.get_range(DEMAND_PREFIX)).entries:
-            value = DEMAND_CODEC.encode(replace(decode_demand(entry.value), payload=b"\x90"))
+            value = encode_demand(replace(decode_demand(entry.value), payload=b"\x90"))
             await harness.call_service("store.commit", [], [Put(entry.key, value)])
         await harness.call_service("sweeps.resume_sweep")
         await harness.finish_sweep(sweep)

@@ -10,6 +10,7 @@ from tests.fleet.changing_plant import HOUR, ChangingPlant, build_channel, build
 from vantra.protocol.diagnoses import Tolerance
 from vantra.protocol.sweeps import SweepPolicy
 from vantra.store import diagnoses
+from vantra.store.migrations import migrate_keys
 
 FIRST_ALERT = [("coupling", "first")]
 
@@ -157,16 +158,16 @@ def test_helped_receiver_that_is_offline_keeps_its_protection(plant):
             assert (limit.high < 0.3, [*limit.incomplete_receivers]) == (True, ["second"])
 
 
-def test_summary_without_curves_gets_them_after_the_next_sweep(plant, monkeypatch):
+def test_summary_without_curves_gets_them_in_the_migration(plant, monkeypatch):
     @plant.run_script
     async def run_test():
         await plant.run_sweep()
         with monkeypatch.context() as patch:
             patch.setattr(diagnoses, "_build_summary", lambda record: replace(record, channels=()))
             await plant.run_diagnosis()
-        await plant.run_sweep()
-        await asyncio.sleep(60)
         repository = plant.deployment.nodes[0].coordinator.diagnoses.repository
+        assert [len(x.channels) async for x in repository.iterate_summaries()] == [0]
+        await migrate_keys(plant.deployment.store.data)
         assert [len(x.channels) async for x in repository.iterate_summaries()] == [1]
 
 

@@ -2,7 +2,7 @@
 
 Each release has a fixture, which never changes: a completed sweep and a paused one as a snapshot and as a
 backup, the map that the release read from them, and its record layouts. Fields with defaults and enum members
-may be appended; any other change needs a new format and a reader for the old one.
+may be appended; any other change needs a step in `vantra.store.migrations`.
 `python -m tests.store.test_stored_format RELEASE` writes the fixture of the current commit.
 """
 
@@ -26,14 +26,16 @@ from vantra.store.codec import Codec
 from vantra.store.memory import MemoryStore
 from verification.campaign.upgrade import find_differences
 
-# By release, the settings of its fleet.
-RELEASES = {"f012e28": {}, "e847266": {"max_hold_seconds": 600}}
-# The detector's records, which are converted when they are read, and format 1's lists of readings.
-CONVERTED_PATTERN = re.compile(
+# By release, the settings of its fleet. The last was written as during a rolling upgrade from format 1.
+RELEASES = {"f012e28": {}} | {
+    name: {"max_hold_seconds": 600} for name in ("e847266", "7e6012e", "3c45936b", "3c45936b_format_1")
+}
+# The migration discards these.
+FIRST_DETECTOR_PATTERN = re.compile(
     r"\[|(Attempt|ChannelModel|Evidence|NoiseModel|PairEvidence|QuantizerCounts) ="
-    r"|VarTuple\[Bytes|List\[List\[Bytes"
 )
-EVIDENCE_LAYOUT_PATH = Path(__file__).with_name("evidence_layout_2.txt")
+# It converts the record of a state, and deletes format 1's lists of readings. No old heartbeat is renewed.
+CONVERTED_PATTERN = re.compile(r"_StateRecord|VarTuple\[Bytes|List\[List\[Bytes|Heartbeat =")
 
 
 def describe_type(node, definitions):
@@ -101,16 +103,13 @@ async def restore_backup(path, unix_time):
     return StoreSnapshot((await store.get_range("")).entries, store.revision, unix_time)
 
 
-@pytest.mark.parametrize("release", RELEASES)
+@pytest.mark.parametrize("release", ["f012e28", "e847266", "7e6012e", "3c45936b"])
 def test_record_layouts_only_extend_those_of_each_release(release):
     released = (get_fixture_directory(release) / "layout.txt").read_text().splitlines()
+    if release == "f012e28":
+        released = [line for line in released if not FIRST_DETECTOR_PATTERN.match(line)]
     readable = {line for lines in describe_layout().values() for line in lines}
     assert {line for line in released if not CONVERTED_PATTERN.match(line)} <= readable
-
-
-def test_evidence_layout_only_extends_its_pinned_version():
-    pinned = EVIDENCE_LAYOUT_PATH.read_text().splitlines()
-    assert set(pinned) <= {line for lines in describe_layout().values() for line in lines}
 
 
 @pytest.mark.parametrize("is_backup", [False, True], ids=["store", "backup"])

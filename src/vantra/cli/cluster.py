@@ -114,7 +114,7 @@ def run_node(
     assume_lost: Annotated[
         list[str] | None,
         typer.Option(
-            help="Recover the quorum without this unreachable node. "
+            help="Recover the quorum, or upgrade, without this unreachable node. "
             "This asserts that no other node's disk was rolled back."
         ),
     ] = None,

@@ -20,9 +20,10 @@ from vantra.cluster.errors import ClusterError
 from vantra.cluster.key_rotation import build_retirement_puts
 from vantra.cluster.restored_hosts import HOSTS_KEY
 from vantra.cluster.store_format import READABLE_FORMATS, read_format
+from vantra.cluster.upgrade import ANNOUNCEMENT_PREFIX
 from vantra.coordinator.safety.restore import start_new_epoch
 from vantra.files import open_atomically
-from vantra.store.format import EXTENDED_FORMAT_KEY, FIRST_FORMAT_VALUE, FORMAT_KEY, FORMAT_VALUE, RESTORING
+from vantra.store.format import FORMAT_KEY, FORMAT_VALUE, RESTORING
 from vantra.store.interface import (
     MAX_REQUEST_BYTES,
     MAX_TRANSACTION_OPERATIONS,
@@ -62,10 +63,11 @@ async def write_backup(store: Store, path: Path) -> int:
         await retry_read(partial(store.get_range, FORMAT_KEY))  # The pin is not retried.
         async with pin_revisions(store):
             revision = (await retry_read(partial(store.get_range, FORMAT_KEY))).revision
-            stored_format = await retry_read(partial(read_format, store, revision)) or FIRST_FORMAT_VALUE
+            stored_format = await retry_read(partial(read_format, store, revision))
             if stored_format == RESTORING:
                 raise ClusterError("the store holds an incomplete restore")
-            stream.write(_HEADERS[stored_format])
+            # A restore migrates any backup, so it also completes an interrupted migration.
+            stream.write(_HEADERS.get(stored_format or FORMAT_VALUE, _HEADERS[FORMAT_VALUE]))
             async for entries in _iterate_snapshot(store, revision):
                 pairs = [(entry.key, entry.value) for entry in entries if _is_data_key(entry.key)]
                 frame = msgspec.msgpack.encode(pairs)
@@ -100,6 +102,9 @@ async def load_backup(
 
     If the store `is_private` to the nodes and has no format, its keys are those of a removed host's workers.
     """
+    # This imports SciPy and Numba, which would delay each start of a node by a second.
+    from vantra.store.migrations import migrate_keys
+
     marker = await store.get(FORMAT_KEY)
     is_replaceable = marker.value == RESTORING if marker else is_private
     if not is_replaceable and (await store.get_range("", limit=1)).entries:
@@ -117,20 +122,17 @@ async def load_backup(
         await _commit_when_space_is_free(store, fence, batch)
     for put in (*build_retirement_puts(retired_key_digests), *extra_puts):
         await _commit_fenced(store, fence, [put])
+    await migrate_keys(store, [fence])
     try:
         await start_new_epoch(store, unix_time)
     except ValueError as error:
         raise ClusterError(f"cannot start a new token epoch: {error}") from error
-    with gzip.open(path) as stream:
-        stored_format = _read_header(stream, path)
-    # No restore happens during an upgrade, so a node that stays absent must not withhold the extended format.
-    extension = [Put(EXTENDED_FORMAT_KEY, b"")] if stored_format == FORMAT_VALUE else []
-    await _commit_fenced(store, fence, [Put(FORMAT_KEY, stored_format), *extension])
+    await _commit_fenced(store, fence, [Put(FORMAT_KEY, FORMAT_VALUE)])
 
 
 def _is_data_key(key: str) -> bool:
-    return key not in (FORMAT_KEY, EXTENDED_FORMAT_KEY, CURSOR_PIN_KEY, HOSTS_KEY) and not key.startswith(
-        (PIN_PREFIX, SIGNING_KEY_PREFIX)
+    return key not in (FORMAT_KEY, CURSOR_PIN_KEY, HOSTS_KEY) and not key.startswith(
+        (PIN_PREFIX, SIGNING_KEY_PREFIX, ANNOUNCEMENT_PREFIX)
     )
 
 
@@ -174,15 +176,11 @@ async def _iterate_snapshot(store: Store, revision: int = 0) -> AsyncIterator[li
         page_size = max(page_size, _MIN_PAGE_SIZE)
 
 
-def _read_header(stream: gzip.GzipFile, path: Path) -> bytes:
-    """Return the format of the backup's keys."""
-    header = stream.read(len(_HEADERS[FIRST_FORMAT_VALUE]))
-    for stored_format, expected in _HEADERS.items():
-        if header == expected:
-            return stored_format
-    raise ClusterError(
-        f"backup file {path} has the header {header!r}; expected one of {[*_HEADERS.values()]}"
-    )
+def _verify_header(stream: gzip.GzipFile, path: Path) -> None:
+    if (header := stream.read(len(_HEADERS[FORMAT_VALUE]))) not in _HEADERS.values():
+        raise ClusterError(
+            f"backup file {path} has the header {header!r}; expected one of {[*_HEADERS.values()]}"
+        )
 
 
 def _iterate_batches(path: Path, name: Path) -> Iterator[list[Put | Delete]]:
@@ -190,7 +188,7 @@ def _iterate_batches(path: Path, name: Path) -> Iterator[list[Put | Delete]]:
     byte_count = 0
     try:
         with gzip.open(path) as stream:
-            _read_header(stream, name)
+            _verify_header(stream, name)
             # Only the read at the end of the file verifies gzip's checksum, so no length may end the loop.
             while length_bytes := stream.read(_LENGTH_BYTES):
                 frame = stream.read(int.from_bytes(length_bytes))

@@ -29,12 +29,16 @@ from vantra.cluster.etcd.reports import ReportExchange
 from vantra.cluster.key_rotation import NodeKey
 from vantra.cluster.process import ManagedProcess
 from vantra.cluster.restored_hosts import monitor_restored_hosts
-from vantra.cluster.store_format import READABLE_FORMATS, initialize_format, read_format
+from vantra.cluster.store_format import initialize_format, needs_migration, read_format
+from vantra.cluster.upgrade import StoreUpgrade
 from vantra.coordinator.membership.election import CoordinatorRole
 from vantra.files import write_atomically
+from vantra.store.format import FORMAT_VALUE
 from vantra.store.interface import Store, StoreError
 
-INITIALIZED_FILE = "initialized"
+# While it exists, workers use the store before the node has checked its format.
+INITIALIZED_FILE = f"initialized-{FORMAT_VALUE.decode()}"
+EARLIER_INITIALIZED_FILE = "initialized"  # The same for releases of earlier formats.
 POLL_SECONDS = 0.2
 MIN_RESTART_SECONDS, MAX_RESTART_SECONDS = 0.2, 10.0
 STABLE_UPTIME_SECONDS = 60.0
@@ -121,11 +125,13 @@ async def _prepare_store(
     key: NodeKey,
     is_initialized: asyncio.Event,
 ) -> None:
-    """Initialize or restore the store, and set `is_initialized` once workers may use it."""
+    """Initialize, restore or migrate the store, and set `is_initialized` once workers may use it."""
     marker_path = config.data_directory / INITIALIZED_FILE
     staged_path = get_staged_backup_path(config)
-    if staged_path.exists():
+    earlier_marker_path = config.data_directory / EARLIER_INITIALIZED_FILE
+    if staged_path.exists() or earlier_marker_path.exists():
         marker_path.unlink(missing_ok=True)
+        earlier_marker_path.unlink(missing_ok=True)
     elif marker_path.exists():
         is_initialized.set()
     store = config.open_store()
@@ -136,9 +142,17 @@ async def _prepare_store(
                     await _load_staged_backup(config, store)
                     exchange.local.has_pending_restore = False
                 stored_format = await read_format(store)
-                if stored_format in READABLE_FORMATS:
+                if stored_format == FORMAT_VALUE:
                     await key.check_key(store)
                     break
+                if stored_format and needs_migration(stored_format):
+                    if is_initialized.is_set():  # Its workers are already using the store.
+                        marker_path.unlink()
+                        raise ClusterError("an earlier release has restored the store; start this node again")
+                    await key.check_key(store)
+                    peer_names = [peer.name for peer in config.peers if peer.name not in lost_names]
+                    await StoreUpgrade(store, config.name, peer_names).run()
+                    continue
                 if stored_format and (exchange is None or is_initialized.is_set()):
                     marker_path.unlink(missing_ok=True)
                     raise ClusterError(
@@ -219,7 +233,9 @@ async def _run_workers(
         await asyncio.wait([group.create_task(log_start())], timeout=MAX_WORKER_DELAY_SECONDS)
         marker_file = None if is_initialized.is_set() else str(config.data_directory / INITIALIZED_FILE)
         if marker_file and worker_count:
-            logger.warning("until the store is initialized, this node accepts only emergency stops")
+            logger.warning(
+                "until the store is initialized or migrated, this node accepts only emergency stops"
+            )
         (config.data_directory / "state").mkdir(exist_ok=True)
         for index, role in enumerate(list_worker_roles(worker_count)):
             process = create_worker_process(

@@ -412,7 +412,7 @@ def analyze_hold(state: ReceiverState, observation: Observation, context: HoldCo
     if not is_current or observation.loop not in index.holds:
         return HoldAnalysis(state, summarize_demand(topology, state), [], [], {})
     ledger = Ledger(topology, state)
-    if not ledger.evidence.channels:  # Format 1.
+    if not ledger.evidence.channels:  # A migration has left only the budgets.
         state = open_pairs(topology, state.receiver, state, state.sweep_id, ())
         ledger = Ledger(topology, state)
     difference = compare_neighborhoods(index.topology, topology, state.receiver)

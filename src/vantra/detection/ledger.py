@@ -40,7 +40,7 @@ class Ledger:
         list_factors = functools.cache(
             lambda x: () if pairs[x].has_left else list_probe_factors(topology.loops[pairs[x].sender])
         )
-        # False for evidence of format 1 or of another fleet version, which `open_pairs` converts.
+        # False for evidence without channels or of another fleet version, which `open_pairs` converts.
         self.is_current = [x.id for x in self.evidence.channels] == [x.id for x in self.loop.channels]
         self.is_current &= all(x in topology.loops for x in self.list_senders())
         self.channels = [

@@ -71,7 +71,7 @@ def _build_summary(record: DiagnosisRecord) -> DiagnosisRecord:
     return replace(record, channels=tuple(channels))
 
 
-def _build_summary_put(record: DiagnosisRecord) -> Put:
+def build_summary_put(record: DiagnosisRecord) -> Put:
     value = compress_value(_DIAGNOSIS_CODEC.encode(_build_summary(record)))
     return Put(SUMMARY_PREFIX + record.sender, value)
 
@@ -128,12 +128,6 @@ class DiagnosisRepository:
                 elif record := (await self.load_diagnosis(entry.key.removeprefix(SUMMARY_PREFIX)))[0]:
                     yield _build_summary(record)
 
-    async def complete_summary(self, sender: str) -> None:
-        """Add the curves to a summary that an earlier release has saved without them."""
-        record, guard = await self.load_diagnosis(sender)
-        if record:
-            await self._store.commit([guard], [_build_summary_put(record)])
-
     async def finish_sender(
         self,
         diagnosis: DiagnosisRecord,
@@ -165,7 +159,7 @@ class DiagnosisRepository:
         removed = [
             x for x in await self.load_removed_harms(sender) if x.verdict.receiver in bounded_receivers
         ]
-        operations += _build_summary_put(diagnosis), _build_removed_write(sender, removed)
+        operations += build_summary_put(diagnosis), _build_removed_write(sender, removed)
         key, value = _RESULT_PREFIX + sender, _DIAGNOSIS_CODEC.encode(diagnosis)
         return counts if await save_chunked(self._store, key, value, compares, operations) else None
 

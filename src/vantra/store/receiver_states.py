@@ -1,8 +1,6 @@
 """The stored form of a `ReceiverState`: a record in etcd, and its evidence as a bundle of items.
 
-The record has the verdicts, the durable part of the evidence and the root of the bundle. A node of format 1
-reads it as a state with budgets and no channel, and drops the root when it saves.
-In format 2 the verdicts move to `verdict_parts`.
+The record has the durable part of the evidence and the root of the bundle. `verdict_parts` has the verdicts.
 """
 
 import msgspec
@@ -23,10 +21,9 @@ from vantra.store.verdict_parts import EMPTY_PARTS, VerdictParts, decode_record,
 ROOT_PREFIX = "evidence-root/"
 
 
-class _StateRecord(ReceiverState, frozen=True):
+class StateRecord(ReceiverState, frozen=True):
     evidence_root: bytes = b""  # If set, `evidence` is `DurableEvidence.budgets`.
     durable_channels: bytes = b""
-    durable_budgets: bytes = b""  # In format 1, where `evidence` has only `encode_first_budgets`.
 
 
 class EncodedState(msgspec.Struct, frozen=True, array_like=True):
@@ -38,7 +35,7 @@ class EncodedState(msgspec.Struct, frozen=True, array_like=True):
 
 ABSENT_STATE = EncodedState(b"", None)
 
-_RECORD_CODEC = Codec(_StateRecord)
+RECORD_CODEC = Codec(StateRecord)
 
 
 def get_root_key(receiver_id: str) -> str:
@@ -55,22 +52,18 @@ def encode_state(state: ReceiverState, old: EncodedState = ABSENT_STATE) -> Enco
         fields.update(
             evidence=budgets, hold_evidence=(), evidence_root=bundle.root, durable_channels=channels
         )
-    record = compress_value(encode_record(_RECORD_CODEC, _StateRecord(**fields), parts))
+    record = compress_value(encode_record(RECORD_CODEC, StateRecord(**fields), parts))
     return EncodedState(record, bundle, parts)
 
 
 def decode_state(encoded: EncodedState) -> ReceiverState:
     """Without the bundle that the record names, return a state whose open tests start again."""
     data, bundle = decompress_value(encoded.compressed_record), encoded.bundle
-    record = decode_record(_RECORD_CODEC, data, encoded.verdict_parts)
+    record = decode_record(RECORD_CODEC, data, encoded.verdict_parts)
     state = ReceiverState(**{name: getattr(record, name) for name in ReceiverState.__struct_fields__})
     if bundle and bundle.root == record.evidence_root:
         evidence, *hold_evidence = bundle.list_items()
         return replace(state, evidence=evidence, hold_evidence=tuple(hold_evidence))
     if record.evidence_root:
-        return recover_evidence(
-            state, DurableEvidence(record.durable_budgets or record.evidence, record.durable_channels)
-        )
-    if record.hold_evidence:  # The digests of readings that a node of format 1 has saved in etcd.
-        return recover_evidence(state, extract_durable_evidence(state))
+        return recover_evidence(state, DurableEvidence(record.evidence, record.durable_channels))
     return state

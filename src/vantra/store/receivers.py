@@ -59,17 +59,13 @@ DEMAND_PREFIX = "demand/"
 COUPLING_PREFIX = "coupling/"
 # Written with every change below `COUPLING_PREFIX`. A mirror that has its revision is current.
 COUPLING_HEAD_KEY = f"{COUPLING_PREFIX}~head"
-# In format 1, a row as an upgraded node last wrote it. See `verdict_parts.restore_fields`.
-COUPLING_COPY_PREFIX = "coupling-copy/"
-
-DEMAND_CODEC = Codec(ReceiverDemand)
 
 _STATUS_PREFIX = "status/"
 _TRACE_PREFIX = "trace/"
 _COUPLINGS_CODEC = Codec(list[Verdict])
+_DEMAND_CODEC = Codec(ReceiverDemand)
 _CODES_CODEC = Codec(dict[str, int])
 _TRACE_CODEC = Codec(EvidenceTrace)
-_ZLIB_HEADER = b"\x78"
 _MANIFEST_OPERATION_COUNT = 3
 _KEY_BYTES = 300  # Upper bound for one operation.
 
@@ -116,13 +112,20 @@ class ReceiverWrite(msgspec.Struct, frozen=True, array_like=True):
     traces: dict[str, bytes | None]
 
 
+def encode_couplings(couplings: list[Verdict]) -> bytes:
+    return compress_value(_COUPLINGS_CODEC.encode(couplings))
+
+
 def decode_couplings(value: bytes) -> list[Verdict]:
     return _COUPLINGS_CODEC.decode(decompress_value(value))
 
 
+def encode_demand(demand: ReceiverDemand) -> bytes:
+    return compress_value(_DEMAND_CODEC.encode(demand))
+
+
 def decode_demand(value: bytes) -> ReceiverDemand:
-    """Format 2 compresses a demand."""
-    return DEMAND_CODEC.decode(decompress_value(value) if value.startswith(_ZLIB_HEADER) else value)
+    return _DEMAND_CODEC.decode(decompress_value(value))
 
 
 def _decode_codes(value: bytes) -> dict[str, int]:
@@ -150,7 +153,7 @@ def prepare_write(
 ) -> ReceiverWrite:
     """Encode `state`, and the derived records that differ from `old_state`, which is `old` decoded."""
     receiver, old_verdicts = state.receiver, old_state.verdicts if old_state else ()
-    records = {DEMAND_PREFIX + receiver: compress_value(DEMAND_CODEC.encode(demand)) if demand else None}
+    records = {DEMAND_PREFIX + receiver: encode_demand(demand) if demand else None}
     trace_records: dict[str, bytes | None] = {
         _get_trace_key(receiver, trace.sender): compress_value(_TRACE_CODEC.encode(trace)) for trace in traces
     }
@@ -160,8 +163,8 @@ def prepare_write(
         couplings = {verdict.sender: verdict for verdict in state.verdicts if verdict.coupled}
         old_couplings = {verdict.sender: verdict for verdict in old_verdicts if verdict.coupled}
         if old.is_recovered or couplings != old_couplings:
-            value = _COUPLINGS_CODEC.encode(list(couplings.values()))
-            records[COUPLING_PREFIX + receiver] = compress_value(value) if couplings else None
+            value = encode_couplings(list(couplings.values())) if couplings else None
+            records[COUPLING_PREFIX + receiver] = value
             records[COUPLING_HEAD_KEY] = b""
             trace_records |= {_get_trace_key(receiver, s): None for s in old_couplings if s not in couplings}
     if (
@@ -172,7 +175,7 @@ def prepare_write(
         records[_STATUS_PREFIX + receiver] = compress_value(_CODES_CODEC.encode(compute_pair_codes(state)))
     encoded = encode_state(state, old)
     for key, part, old_part in zip(
-        _list_part_keys(receiver), encoded.verdict_parts, old.verdict_parts, strict=True
+        list_part_keys(receiver), encoded.verdict_parts, old.verdict_parts, strict=True
     ):
         if old.is_recovered or part != old_part:
             records[key] = part or None
@@ -276,7 +279,7 @@ class ReceiverRepository:
 
     async def write_demand_barrier(self, fence: Compare) -> int | None:
         """Return a revision at which a mirror of `DEMAND_PREFIX` has every earlier save."""
-        empty_demand = DEMAND_CODEC.encode(ReceiverDemand("", 0, 0, 0, 0, 0, 0, b""))
+        empty_demand = encode_demand(ReceiverDemand("", 0, 0, 0, 0, 0, 0, b""))
         return await self.store.commit([fence], [Put(f"{DEMAND_PREFIX}~barrier", empty_demand)])
 
     async def save_receiver(
@@ -380,7 +383,7 @@ class ReceiverRepository:
         couplings, codes, demand = await self.store.get_many(
             [prefix + receiver for prefix in (COUPLING_PREFIX, _STATUS_PREFIX, DEMAND_PREFIX)]
         )
-        keys = _list_part_keys(receiver)
+        keys = list_part_keys(receiver)
         parts = [Entry(*x, revision) for x in zip(keys, entry.verdict_parts, strict=True)]
         verdicts = decode_optional(couplings, decode_couplings) or []
         verdicts += [x for part in decode_readable(parts, decode_part).values() for x in part]
@@ -410,12 +413,12 @@ def list_key_groups(receiver: str) -> list[KeyGroup]:
     return [_list_map_keys(receiver), [_STATUS_PREFIX + receiver]]
 
 
-def _list_part_keys(receiver: str) -> list[str]:
+def list_part_keys(receiver: str) -> list[str]:
     return [f"{VERDICTS_PREFIX}{receiver}/{index}" for index in range(PART_COUNT)]
 
 
 def _list_map_keys(receiver: str) -> list[str]:
-    return [RECEIVER_PREFIX + receiver, *_list_part_keys(receiver)]
+    return [RECEIVER_PREFIX + receiver, *list_part_keys(receiver)]
 
 
 def _build_map_entry(entries: dict[str, Entry], receiver: str) -> MapEntry | None:

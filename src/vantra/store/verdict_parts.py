@@ -1,12 +1,10 @@
 """A receiver's verdicts as values beside its record, so that a save rewrites only those that it changes.
 
 The parts fill in the order in which pairs get their first verdicts, and a pair stays in its part.
-In format 1 the record has the verdicts too, and the parts keep the fields that earlier releases drop.
 """
 
 import math
 import zlib
-from collections.abc import Iterable
 from operator import attrgetter
 from typing import TypeVar
 
@@ -24,11 +22,8 @@ EMPTY_PARTS: VerdictParts = (b"",) * PART_COUNT
 
 State = TypeVar("State", bound=ReceiverState)
 
-_RECORD_VERSION = (
-    b"\x02"  # A release of format 1 refuses it, and so cannot save a state without its verdicts.
-)
+_RECORD_VERSION = b"\x02"  # Of a record with parts. Any other starts as `Codec` encodes it.
 _PART_CODEC = Codec(list[Verdict])
-_get_identity = attrgetter("sender", "receiver", "version", "decided_at")
 
 
 def encode_parts(state: ReceiverState, old_parts: VerdictParts) -> VerdictParts:
@@ -55,12 +50,14 @@ def encode_record(codec: Codec[State], state: State, parts: VerdictParts) -> byt
     return _build_header(parts) + codec.encode(replace(state, verdicts=()))
 
 
+def has_parts(data: bytes) -> bool:
+    return data.startswith(_RECORD_VERSION)
+
+
 def decode_record(codec: Codec[State], data: bytes, parts: VerdictParts) -> State:
     """`data` and `parts` must be of one revision."""
-    if not data.startswith(_RECORD_VERSION):
-        state = codec.decode(data)
-        copies = [verdict for part in parts for verdict in decode_part(part)]
-        return replace(state, verdicts=tuple(restore_fields(state.verdicts, copies))) if copies else state
+    if not has_parts(data):
+        return codec.decode(data)
     header = _build_header(parts)
     state = codec.decode(data[len(header) :])
     if not data.startswith(header):
@@ -71,21 +68,12 @@ def decode_record(codec: Codec[State], data: bytes, parts: VerdictParts) -> Stat
 
 def verify_record(data: bytes, parts: VerdictParts) -> None:
     """Raise `StoredFormatError` unless `parts` are intact. It decodes no verdict."""
-    if not data.startswith(_RECORD_VERSION):
-        for part in filter(None, parts):
-            decompress_value(part)
-    elif not data.startswith(_build_header(parts)):
+    if has_parts(data) and not data.startswith(_build_header(parts)):
         raise StoredFormatError("the verdicts of a receiver are absent or corrupt")
 
 
 def decode_without_parts(codec: Codec[State], data: bytes) -> State:
-    return codec.decode(data[len(_build_header(EMPTY_PARTS)) :] if data.startswith(_RECORD_VERSION) else data)
-
-
-def restore_fields(verdicts: Iterable[Verdict], copies: Iterable[Verdict]) -> list[Verdict]:
-    """Replace each verdict with its copy of the same version, which no earlier release has encoded again."""
-    originals = {_get_identity(verdict): verdict for verdict in copies}
-    return [originals.get(_get_identity(x), x) for x in verdicts] if originals else list(verdicts)
+    return codec.decode(data[len(_build_header(EMPTY_PARTS)) :] if has_parts(data) else data)
 
 
 def _build_header(parts: VerdictParts) -> bytes:

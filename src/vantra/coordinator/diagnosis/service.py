@@ -279,8 +279,6 @@ class DiagnosisService:
                 and sweep.started_at > summary.decided_at + ABSENT_RETENTION_SECONDS
             ):
                 await self.repository.delete_diagnosis(summary.sender, [control_guard])
-            elif summary.limits and not summary.channels:
-                await self.repository.complete_summary(summary.sender)
         schedule, guard = await self.repository.load_schedule()
         if schedule.after_sweep_id is not None and schedule.after_sweep_id < sweep.id:
             if sweep.state is SweepState.COMPLETED and not sweep.diagnosis:

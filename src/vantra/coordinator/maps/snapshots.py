@@ -25,18 +25,15 @@ from vantra.store.history import (
     list_shard_receivers,
 )
 from vantra.store.interface import Entry, Store, StoreError, StoreUnavailableError
-from vantra.store.mirror import RETRY_SECONDS, iterate_pages, load_readable
+from vantra.store.mirror import RETRY_SECONDS, iterate_pages
 from vantra.store.pair_codes import NOT_MEASURED_CODE
 from vantra.store.receivers import (
-    COUPLING_COPY_PREFIX,
     COUPLING_HEAD_KEY,
     COUPLING_PREFIX,
     ReceiverRepository,
-    decode_couplings,
 )
 from vantra.store.sweeps import SweepRepository
 from vantra.store.undo_log import SnapshotReader, UndoLog
-from vantra.store.verdict_parts import restore_fields
 
 MAX_CACHED_ARCHIVES = 2
 RECEIVERS_PER_READ = 128
@@ -133,8 +130,6 @@ class MapSnapshots:
                                 if change.value
                                 else []
                             )
-                            previous = CouplingView(self._index, self._index.revision).get_row(receiver)
-                            couplings = restore_fields(couplings, previous.values())
                             self._index.replace_row(receiver, couplings, change.revision)
                     # The head also changes if a repair deletes a row that does not exist.
                     self._index.revision = max([self._index.revision, *(x.revision for x in changes)])
@@ -237,8 +232,6 @@ class MapSnapshots:
                 else:
                     receiver = entry.key.removeprefix(COUPLING_PREFIX)
                     couplings += await self._receivers.resolve_couplings(receiver, entry.value)
-        copies = await load_readable(self._store, COUPLING_COPY_PREFIX, decode_couplings)
-        couplings = restore_fields(couplings, [x for row in copies.values() for x in row])
         self._index = await self._run_blocking(CouplingIndex, couplings, head_revision)
         self._notify_readers()
         return revision

@@ -11,6 +11,7 @@ import msgspec
 from vantra.store.interface import Entry, Put
 from vantra.store.items import BundleWrite
 from vantra.store.memory import MemoryStore
+from vantra.store.migrations import migrate_keys
 
 SNAPSHOT_FILE = "store.snapshot"
 
@@ -44,3 +45,4 @@ async def restore_snapshot(snapshot: StoreSnapshot, store: MemoryStore) -> None:
         store.revision = revision - 1
         await store.commit([], [Put(entry.key, entry.value) for entry in entries])
     store.revision = snapshot.revision
+    await migrate_keys(store)  # An earlier release may have saved the snapshot.
