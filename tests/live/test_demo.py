@@ -17,7 +17,7 @@ import pytest
 from tests.cluster.harness import has_exited, wait_until
 from tests.live.scenarios import build_changing_scenario, build_scenario
 from vantra.simulation.run_record import load_run_record
-from vantra.simulation.scenario import FleetChange, save_scenario
+from vantra.simulation.scenario import FaultModel, FleetChange, save_scenario
 from vantra.simulation.scoring import score_run
 
 COMMAND = (sys.executable, "-m", "vantra", "demo")
@@ -102,9 +102,10 @@ def test_invalid_option_is_named(tmp_path, options, expected_text):
     assert "Traceback" not in result.stderr
 
 
-def test_demo_applies_fleet_changes(tmp_path):
+def test_demo_applies_fleet_changes_during_partitions(tmp_path):
     changes = [(10, "add", "visitor"), (20, "edit", "visitor"), (120, "remove", "visitor")]
-    scenario = build_changing_scenario(FleetChange(*change) for change in changes)
+    faults = [FaultModel("partition", "store", mean_interval_seconds=100, duration_seconds=20)]
+    scenario = build_changing_scenario([FleetChange(*change) for change in changes], faults)
     options = ("--speed", "30", "--exit", "--output", tmp_path / "run")
     with start_demo(tmp_path, *options, scenario=scenario) as process:
         output = process.stdout.read()

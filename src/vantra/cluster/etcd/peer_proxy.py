@@ -9,6 +9,7 @@ import re
 import socket
 from collections.abc import Callable, Mapping
 from contextlib import closing, suppress
+from typing import Any
 
 # Go bypasses proxies for loopback addresses. This address is local too, needs no DNS, and is never dialled.
 PROXIED_HOST = "0.0.0.0"
@@ -16,14 +17,18 @@ PROXIED_HOST = "0.0.0.0"
 CONNECT_TIMEOUT_SECONDS = 2.0  # etcd's own timeout for a dial.
 
 _CONNECT_PATTERN = re.compile(rb"CONNECT (\S+) ")
-_FALLBACK_DELAY_SECONDS = 0.25  # Until the next address of a host name is tried, as in RFC 8305.
 _BUFFER_BYTES = 256 * 1024
 
 
 async def start_peer_proxy(
-    routes: Mapping[str, tuple[str, int]], configure_socket: Callable[[socket.socket], None] | None = None
+    routes: Mapping[str, tuple[str, int]],
+    configure_socket: Callable[[socket.socket], None] | None = None,
+    **connection_options: Any,
 ) -> asyncio.Server:
-    """Connect each requested `HOST:PORT` in `routes` to the host and port that it maps to."""
+    """Connect each requested `HOST:PORT` in `routes` to the host and port that it maps to.
+
+    `connection_options` go to `asyncio.open_connection`. uvloop, which runs the demo, accepts only some.
+    """
 
     async def handle_connection(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         # Python 3.11 logs an error for a connection handler that ends by cancellation.
@@ -32,9 +37,7 @@ async def start_peer_proxy(
             if match is None or (target := routes.get(match[1].decode(errors="replace"))) is None:
                 return
             async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
-                peer_reader, peer_writer = await asyncio.open_connection(
-                    *target, happy_eyeballs_delay=_FALLBACK_DELAY_SECONDS
-                )
+                peer_reader, peer_writer = await asyncio.open_connection(*target, **connection_options)
             if configure_socket:
                 configure_socket(peer_writer.get_extra_info("socket"))
             writer.write(b"HTTP/1.1 200 OK\r\n\r\n")

@@ -27,6 +27,7 @@ TIMEOUT_MILLISECONDS = 4000
 
 # Linux 5.6 and newer. Python has no wrapper for the second, and conda's builds have none for the first.
 _SYSTEM_CALL_NUMBERS = {"pidfd_open": 434, "pidfd_getfd": 438}
+_FALLBACK_DELAY_SECONDS = 0.25  # Until the next address of a host name is tried, as in RFC 8305.
 
 logger = logging.getLogger(__name__)
 
@@ -38,7 +39,7 @@ async def start_timeout_proxy(
     if version < (3, 5) or sys.platform != "linux" or _can_access_child_sockets():
         return None
     routes = {urlsplit(peer.etcd_peer_url).netloc: (peer.host, peer.etcd_peer_port) for peer in peers}
-    return await start_peer_proxy(routes, _set_timeouts)
+    return await start_peer_proxy(routes, _set_timeouts, happy_eyeballs_delay=_FALLBACK_DELAY_SECONDS)
 
 
 def _can_access_child_sockets() -> bool:
