@@ -47,7 +47,7 @@ async def test_loop_that_falls_silent_before_a_push_prevents_its_grant(cluster, 
 @pytest.mark.parametrize(
     ("reports", "silent_trials"),
     [([VIOLATION, GuardrailHeartbeat()], 1.8), ([], 4)],
-    ids=["ended", "e847266"],
+    ids=["ended", "before-first-report"],
 )
 @run_on_cluster
 async def test_lease_is_granted_if_no_report_is_overdue(cluster, reports, silent_trials):

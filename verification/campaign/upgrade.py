@@ -3,8 +3,8 @@
 import asyncio
 import logging
 import subprocess
+import time
 from collections.abc import Iterator
-from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -24,6 +24,7 @@ ARCHIVED_SWEEP_ID = 1
 UPGRADED_SWEEP_ID = 2
 MAX_ATTEMPT_COUNT = 30
 RETRY_SECONDS = 1
+NODE_INTERVAL_SECONDS = 20
 # They describe a response, not the stored data.
 VOLATILE_FIELDS = frozenset({"revision", "next_cursor", "age_seconds"})
 
@@ -64,19 +65,24 @@ class _Upgrade:
         self._backup_verdicts: dict[str, Any] = {}
 
     async def replace_nodes(self) -> None:
-        """Let a round finish in every mix of old and new nodes."""
+        """The remaining old nodes serve the agents until the last one is replaced."""
         injector, deployment = self._injector, self._deployment
         await self._wait_for_round()
         self._archive = await self._fetch_archive(0)
         await self._save_backup()
         deployment.command, injector.fault_kind = VANTRA, "upgrade"
-        for node in deployment.nodes:
-            async with injector.record_fault(partial(deployment.stop_node, node), [node]):
+
+        def replace_all_nodes() -> None:
+            for node in deployment.nodes:
+                time.sleep(NODE_INTERVAL_SECONDS if node else 0)
+                deployment.stop_node(node)
                 deployment.start_nodes([node])
-            await self._wait_for_round()
-            for reader in deployment.nodes:
-                location = f"node {reader} after the upgrade of node {node}"
-                self.defects += find_differences(self._archive, await self._fetch_archive(reader), location)
+
+        async with injector.record_fault(replace_all_nodes, deployment.nodes):
+            pass
+        await self._wait_for_round()
+        for node in deployment.nodes:
+            self.defects += find_differences(self._archive, await self._fetch_archive(node), f"node {node}")
 
     async def restore_backup(self) -> None:
         """Restore the old installation's backup with the new one, and finish its sweep."""

@@ -1,6 +1,5 @@
 """Commands that read the map."""
 
-from collections.abc import Callable
 from enum import StrEnum
 from typing import Annotated
 
@@ -8,7 +7,6 @@ import typer
 
 from vantra.cli import map_output
 from vantra.cli.connection import Session, connect_command
-from vantra.cli.errors import CommandError
 from vantra.protocol.verdicts import UndecidedReason
 from vantra.protocol.views import PairStatus
 
@@ -52,19 +50,8 @@ async def list_couplings(
         owner=owner,
         sweep=sweep,
     )
-    _print_result(session, page, lambda _: map_output.print_couplings(page, resource))
+    session.print_result(page, lambda _: map_output.print_couplings(page, resource))
     await _print_coverage(session, sweep, loop or sender or receiver, resource)
-
-
-def _print_result(
-    session: Session, result: map_output.Document, print_text: Callable[[map_output.Document], None]
-) -> None:
-    try:
-        session.print_result(result, print_text)
-    except KeyError as error:
-        raise CommandError(
-            f"the node's response has no field {error}; during an upgrade, use an upgraded node or --json"
-        ) from error
 
 
 async def _print_coverage(
@@ -86,7 +73,7 @@ async def show_pair(session: Session, sender: str, receiver: str, sweep: SweepOp
     """Show a pair's verdict and evidence, or why it has none."""
     pair = await session.client.get("/v1/pair", sender=sender, receiver=receiver, sweep=sweep)
     status = await session.client.get("/v1/status")
-    _print_result(session, pair, lambda _: map_output.print_pair(pair, status["time"]))
+    session.print_result(pair, lambda _: map_output.print_pair(pair, status["time"]))
 
 
 async def list_pairs(
@@ -105,7 +92,7 @@ async def list_pairs(
     page = await session.fetch_pages(
         "/v1/pairs", limit, status=status, reason=reason, loop=loop, resource=resource, sweep=sweep
     )
-    _print_result(session, page, map_output.print_pair_page)
+    session.print_result(page, map_output.print_pair_page)
 
 
 async def list_suspects(
@@ -116,20 +103,20 @@ async def list_suspects(
 ) -> None:
     """List the pairs that look coupled but have no verdict, with their estimates."""
     page = await session.fetch_pages("/v1/suspects", limit, loop=loop, resource=resource)
-    _print_result(session, page, map_output.print_suspects)
+    session.print_result(page, map_output.print_suspects)
 
 
 async def show_loop(session: Session, loop: str, sweep: SweepOption = None) -> None:
     """Show a loop, its couplings in both directions and its pairs without a verdict."""
     result = await session.client.get("/v1/loop", id=loop, sweep=sweep)
     result["couplings"] = await session.client.get("/v1/loop/couplings", id=loop, sweep=sweep)
-    _print_result(session, result, map_output.print_loop)
+    session.print_result(result, map_output.print_loop)
 
 
 async def show_resource(session: Session, resource: str, sweep: SweepOption = None) -> None:
     """Show the matrix of all pairs on a resource."""
     matrix = await session.client.get("/v1/resource", id=resource, sweep=sweep)
-    _print_result(session, matrix, map_output.print_matrix)
+    session.print_result(matrix, map_output.print_matrix)
 
 
 async def search_fleet(
@@ -139,7 +126,7 @@ async def search_fleet(
 ) -> None:
     """Find loops and resources by a substring."""
     results = await session.client.get("/v1/search", query=query, limit=limit)
-    _print_result(session, results, map_output.print_search_results)
+    session.print_result(results, map_output.print_search_results)
 
 
 async def list_changes(
@@ -157,14 +144,14 @@ async def list_changes(
     page = await session.fetch_pages(
         "/v1/changes", limit, since=since or summary["since"], kind=kind, sweep=sweep
     )
-    _print_result(session, summary | page, map_output.print_changes)
+    session.print_result(summary | page, map_output.print_changes)
     await _print_coverage(session, sweep)
 
 
 async def show_history(session: Session, sender: str, receiver: str, limit: LimitOption = 10) -> None:
     """Show a pair's status in the retained maps, newest first."""
     page = await session.fetch_pages("/v1/history", limit, sender=sender, receiver=receiver)
-    _print_result(session, page, map_output.print_history)
+    session.print_result(page, map_output.print_history)
 
 
 def register_commands(app: typer.Typer) -> None:

@@ -346,12 +346,12 @@ def _format_bound(bound: Document) -> str:
 
 
 def _format_releases(bound: Document) -> str:
-    seconds = bound.get("release_seconds")  # A node of release 0.3.0 omits it.
+    seconds = bound["release_seconds"]
     if seconds is None:
         return "not recorded"
     if not seconds:
         return "none"
-    size = bound.get("release_effect")
+    size = bound["release_effect"]
     return f"up to {seconds:.0f} s" + ("" if size is None else f", from {size:.3g} {bound['unit']}".rstrip())
 
 

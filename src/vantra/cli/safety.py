@@ -8,7 +8,6 @@ from typing import Annotated, Any
 
 import typer
 
-from vantra.api.errors import ApiError
 from vantra.cli.connection import Session, connect_command
 from vantra.cli.errors import CommandError
 from vantra.cli.output import (
@@ -221,17 +220,12 @@ async def release_quarantine(
     reason: Annotated[str, typer.Option(help="How you verified that the loop is at neutral.")],
 ) -> None:
     """Free a loop's resources. You assert that it is at neutral and that its process is dead."""
-    path, body = "/v1/quarantines/release", {"loop": loop, "reason": reason}
     # With the token, a request that is delayed cannot free a later quarantine.
     token = max(
         (x["token"] for x in await session.client.get("/v1/quarantines") if x["loop"] == loop), default=0
     )
-    try:
-        result = await session.client.post(path, {**body, "token": token})
-    except ApiError as error:
-        if "unknown field `token`" not in str(error):
-            raise
-        result = await session.client.post(path, body)  # To a node that is not upgraded yet.
+    body = {"loop": loop, "reason": reason, "token": token}
+    result = await session.client.post("/v1/quarantines/release", body)
     session.print_result(result, lambda _: print(f"Released the quarantine of {loop}."))
 
 

@@ -59,10 +59,9 @@ class SweepPolicy(_Input, frozen=True):
     # Limit on each loop's hold time in any 7 days; `loop_hold_budget_seconds` overrides it by loop id.
     weekly_hold_budget_seconds: float | None = None
     loop_hold_budget_seconds: dict[str, float] = msgspec.field(default_factory=dict)
-    # For later sweeps; a week if unset. It is encoded only if set, because nodes of f012e28 reject it.
+    # For later sweeps; a week if unset.
     deadline_seconds: float | msgspec.UnsetType = msgspec.UNSET
-    # Later sweeps that no operator starts measure only in these hours. It is encoded only if set, because
-    # nodes of e847266 reject it.
+    # Later sweeps that no operator starts measure only in these hours.
     measurement_hours: tuple[DailyInterval, ...] | msgspec.UnsetType = msgspec.UNSET
 
 
@@ -220,7 +219,9 @@ class Sweep(msgspec.Struct, frozen=True):
     has_plan: bool = False
     finished_at: float | None = None
     progress: SweepProgress = msgspec.field(default_factory=SweepProgress)
-    deadline_seconds: float | None = None  # Limit on `progress.active_seconds`; None in sweeps of f012e28.
+    deadline_seconds: float | None = (
+        None  # Limit on `progress.active_seconds`; None in those of release 0.1.0.
+    )
     # If set, the sweep changes no verdict. Its `kind` is "retest", because released nodes reject a new kind.
     diagnosis: DiagnosisRequest | None = None
     measurement_hours: tuple[DailyInterval, ...] = ()  # If any, it holds loops only in these.

@@ -114,7 +114,7 @@ class GuardrailMonitor:
     ) -> None:
         """Raise an alarm whenever the loop stays silent until the last of `windows` ends.
 
-        An agent of e847266 reports only in them. So a silence before a window counts only after a
+        An agent reports only once it has its assignment. So a silence before a window counts only after a
         violation, or after a report from outside the windows.
         """
         timeout_seconds = compute_report_timeout(trial_seconds, self._clock.speed)
