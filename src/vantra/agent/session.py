@@ -6,6 +6,8 @@ import random
 from collections.abc import AsyncIterator
 from typing import TypeVar
 
+from msgspec.structs import replace
+
 from vantra.agent.driver import Driver
 from vantra.agent.machine import AgentMachine
 from vantra.agent.transport import Connection, Connector
@@ -14,6 +16,7 @@ from vantra.protocol.messages import (
     FEATURE_LEVEL,
     AgentMessage,
     CoordinatorMessage,
+    Fragment,
     Hello,
     NotReady,
     Rejected,
@@ -42,7 +45,9 @@ async def open_passive_session(
     """Open a short session that gets no assignments and does not displace the loop's agent."""
     connection = await connector.connect()
     try:
-        hello = Hello(loop_id, "watchdog", is_watchdog=True, feature_level=FEATURE_LEVEL)
+        hello = Hello(
+            loop_id, "watchdog", is_watchdog=True, feature_level=FEATURE_LEVEL, accepts_fragments=True
+        )
         yield connection, await send_request(connection, hello, Welcome)
     finally:
         connection.close()
@@ -51,8 +56,10 @@ async def open_passive_session(
 async def send_request(connection: Connection, request: AgentMessage, reply_type: type[_Reply]) -> _Reply:
     """Send `request` once and return the next message of `reply_type`. Raises `OSError` on failure."""
     connection.send(request)
-    async with asyncio.timeout(WELCOME_TIMEOUT_SECONDS):
+    async with asyncio.timeout(WELCOME_TIMEOUT_SECONDS) as timeout:
         while not isinstance(message := await connection.receive(), reply_type):
+            if isinstance(message, Fragment):
+                timeout.reschedule(asyncio.get_running_loop().time() + WELCOME_TIMEOUT_SECONDS)
             if isinstance(message, Rejected):
                 raise ConnectionError(message.reason)
             if isinstance(message, NotReady):
@@ -132,6 +139,10 @@ class SessionRunner:
     def _handle_message(self, message: CoordinatorMessage) -> None:
         if isinstance(message, Rejected):
             raise ConnectionError(message.reason)
+        if isinstance(message, Fragment):
+            if not self._machine.is_connected:  # The `Welcome` is arriving, and no node would send it faster.
+                self._schedule_connect(WELCOME_TIMEOUT_SECONDS)
+            return
         if isinstance(message, Welcome):
             self._not_ready_count = 0
             self._cancel_connect()
@@ -189,7 +200,7 @@ class SessionRunner:
 
     def _send_hello(self, connection: Connection) -> None:
         self._machine.context.now = self._clock.get_time()
-        connection.send(self._machine.build_hello())
+        connection.send(replace(self._machine.build_hello(), accepts_fragments=True))
         self._hello_timer = asyncio.get_running_loop().call_later(
             HELLO_INTERVAL_SECONDS, self._send_hello, connection
         )

@@ -17,6 +17,7 @@ from vantra.protocol.messages import (
     AGENT_PATH,
     AgentMessage,
     CoordinatorMessage,
+    Fragment,
     Rebalance,
     decode_coordinator_message,
     encode_message,
@@ -80,6 +81,7 @@ class WebSocketConnection:
         self.endpoint = endpoint
         self._queue = queue
         self._frames: deque[bytes] = deque()
+        self._fragments: list[bytes] = []
         self._tasks: set[asyncio.Task[None]] = set()
         self._is_closed = False
 
@@ -90,6 +92,7 @@ class WebSocketConnection:
                 self._start_task(self._write_frames())
 
     async def receive(self) -> CoordinatorMessage:
+        """Return each `Fragment` of a message but the last, and then the message."""
         try:
             while (frame := await self._receive_frame()).type is not aiohttp.WSMsgType.BINARY:
                 if frame.type is aiohttp.WSMsgType.PING:
@@ -112,6 +115,11 @@ class WebSocketConnection:
             raise error_type(f"{self.endpoint}: {str(error) or 'the node is silent'}") from error
         try:
             message: CoordinatorMessage = decode_coordinator_message(frame.data)
+            if isinstance(message, Fragment):
+                self._fragments.append(message.data)
+                if message.is_last:
+                    data, self._fragments = b"".join(self._fragments), []
+                    message = decode_coordinator_message(data)
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
             raise ConnectionError(f"{self.endpoint}: invalid message: {error}") from error
         if isinstance(message, Rebalance):

@@ -16,7 +16,9 @@ from vantra.api.tcp_reset import reset_if_unacknowledged
 from vantra.protocol.messages import (
     AGENT_PATH,
     CoordinatorMessage,
+    Fragment,
     Hello,
+    Welcome,
     decode_agent_message,
     encode_message,
 )
@@ -32,6 +34,17 @@ RELEASE_DELAY_SECONDS = 3 * HEARTBEAT_SECONDS
 MAX_MESSAGE_BYTES = 16 * 2**20
 MAX_QUEUED_MESSAGES = 1000
 FRAMES_PER_YIELD = 32
+# An agent leaves a node that is silent for 2.4 s, so a link needs about 7 kbit/s for frames of this size.
+FRAGMENT_BYTES = 2048
+
+
+def _split_message(data: bytes) -> list[bytes]:
+    if len(data) <= FRAGMENT_BYTES:
+        return [data]
+    return [
+        encode_message(Fragment(data[start : start + FRAGMENT_BYTES], start + FRAGMENT_BYTES >= len(data)))
+        for start in range(0, len(data), FRAGMENT_BYTES)
+    ]
 
 
 class _MessageWriter:
@@ -39,16 +52,22 @@ class _MessageWriter:
 
     def __init__(self, socket: web.WebSocketResponse, transport: asyncio.Transport) -> None:
         self.is_closing = False
+        self.uses_fragments = False
+        self._welcome: Welcome | None = None  # The last one sent.
         self._socket = socket
         self._transport = transport
-        self._frames: deque[bytes] = deque()
+        self._messages: deque[bytes] = deque()
         self._task: asyncio.Task[None] | None = None
 
     def send_message(self, message: CoordinatorMessage) -> None:
-        if len(self._frames) >= MAX_QUEUED_MESSAGES:
+        if isinstance(message, Welcome):
+            if message is self._welcome:  # TCP loses none, and copies would fill a slow link.
+                return
+            self._welcome = message
+        if len(self._messages) >= MAX_QUEUED_MESSAGES:
             self.close()
         elif not self.is_closing:
-            self._frames.append(encode_message(message))
+            self._messages.append(encode_message(message))
             self._start_flush()
 
     def close(self) -> None:
@@ -69,8 +88,10 @@ class _MessageWriter:
 
     async def _flush_frames(self) -> None:
         try:
-            while self._frames:
-                await self._socket.send_bytes(self._frames.popleft())
+            while self._messages:
+                data = self._messages.popleft()
+                for frame in _split_message(data) if self.uses_fragments else [data]:
+                    await self._socket.send_bytes(frame)
             if self.is_closing:
                 await self._socket.close()
         except OSError:
@@ -133,6 +154,7 @@ async def connect_agent(context: RequestContext) -> web.StreamResponse:
                 session.handle_message(message)
                 if isinstance(message, Hello):
                     limits.remove_pending_connection(writer.close)
+                    writer.uses_fragments = message.accepts_fragments
                 del message  # An agent may send nothing for minutes after its observation.
     finally:
         limits.remove_pending_connection(writer.close)

@@ -47,6 +47,7 @@ class Hello(Message, frozen=True):
     unseen_seconds: float = 0.0
     keeps_stop_session: bool = False  # Whether the agent applies `NotReady.ends_session`.
     offline_seconds: float = 0.0  # Like `unseen_seconds` in a later session: the time since the previous one.
+    accepts_fragments: bool = False  # Whether the agent's transport joins `Fragment` messages.
 
     @property
     def is_outdated(self) -> bool:
@@ -190,6 +191,13 @@ class Rebalance(Message, frozen=True):
     """The connection is about to close because its worker has too many agents, not because of a failure."""
 
 
+class Fragment(Message, frozen=True):
+    """A part of a large encoded message. On a slow link, each part shows that the node is not silent."""
+
+    data: bytes
+    is_last: bool = False
+
+
 class Rejected(Message, frozen=True):
     reason: str
 
@@ -304,6 +312,7 @@ CoordinatorMessage = (
     Welcome
     | NotReady
     | Rebalance
+    | Fragment
     | Rejected
     | ClockReply
     | Assignment
