@@ -1,0 +1,1 @@
+"""Benchmarks of overload on real nodes."""
