@@ -29,5 +29,5 @@ async def test_pruning_keeps_the_newest_records_and_the_stops_in_force(cluster):
     assert [record.target for record in await node.audit.list_records()] == ["active", "b", "b"]
     assert await list_names(cluster, CLEARED_PREFIX) == ["a", "b"]
     assert await list_names(cluster, SUBJECT_PREFIX) == ["b"]
-    loop_name, process_name = await list_names(cluster, CONFIRMED_PREFIX)
-    assert loop_name == process_name.rpartition("/")[0] == "active/a"
+    assert [name.partition("/")[0] for name in await list_names(cluster, CONFIRMED_PREFIX)] == ["active"]
+    assert (await node.stops.read_statuses())[0].unconfirmed_loops == ["b", "c", "d"]

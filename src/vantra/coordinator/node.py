@@ -59,6 +59,7 @@ from vantra.store.history import HistoryRepository
 from vantra.store.interface import Compare, Store
 from vantra.store.items import ItemStore
 from vantra.store.receivers import ReceiverRepository
+from vantra.store.traffic import ClassifiedStore, TrafficClass
 from vantra.store.undo_log import UndoLog
 
 # A needless reconnection costs more in a large fleet, so the quorum timeout doubles up to this size.
@@ -97,6 +98,8 @@ class Coordinator:
         self.node_id = node_id
         store = AuditedStore(store)
         self.store: Store = store
+        control_store = ClassifiedStore(store, TrafficClass.CONTROL)
+        guardrail_store = ClassifiedStore(store, TrafficClass.GUARDRAIL)
         self.run_blocking = run_blocking
         self.statistics = Statistics()
         self.tasks = RequestTasks()
@@ -106,7 +109,9 @@ class Coordinator:
         incarnation = f"{quote(node_id, safe='')}@{rng.getrandbits(48):012x}"
         self.peers = peers = Peers(peer_transport or SingleNodeTransport(node_id), timing)
         wall_clock_vote = wall_clock_vote or WallClockVote(peers.node_name)
-        self.election = Election(incarnation, store, service_clock, rng, timing, role, wall_clock_vote)
+        self.election = Election(
+            incarnation, control_store, service_clock, rng, timing, role, wall_clock_vote
+        )
         self.audit = AuditLog(store, service_clock, rng)
         self.fleets = FleetRegistry(store, self.audit, run_blocking)
         self.rounds = RoundFeed(store, self.fleets, run_blocking)
@@ -119,7 +124,7 @@ class Coordinator:
         self.receivers = ReceiverRepository(store, self._replicas)
         self.policy_updates = PolicyUpdates(peers, self.receivers, self.fleets, run_blocking)
         self.history = HistoryRepository(store)
-        self.amplitudes = Amplitudes(store, self.audit, service_clock)
+        self.amplitudes = Amplitudes(guardrail_store, self.audit, service_clock)
         self.sweeps = SweepService(
             store,
             self.fleets,
@@ -137,13 +142,13 @@ class Coordinator:
         )
         self._recommendations = Recommendations(store, self.snapshots, service_clock, self.tasks)
         plans = Plans(self.fleets, self.rounds, self.election)
-        self.presence = Presence(store, self.election, timing)
+        self.presence = Presence(control_store, self.election, timing)
         self.faults = LoopFaults(store, self.presence, service_clock, timing)
         self._incarnations = Incarnations(store, self.presence, service_clock, self.tasks, timing)
         self.quarantines = Quarantines(store, lambda: plans.topology, self.audit, service_clock)
         stop_storage = stop_storage or MemoryStopStorage()
         self.stops = Stops(
-            store,
+            control_store,
             stop_storage,
             peers,
             lambda: plans.topology,
@@ -179,7 +184,7 @@ class Coordinator:
         self.outcomes = Outcomes(store)
         self._guardrails = Guardrails(self.presence, service_clock)
         self.leases = Leases(
-            store,
+            ClassifiedStore(store, TrafficClass.LEASE),
             plans,
             self.election,
             self.stops,
@@ -227,11 +232,18 @@ class Coordinator:
         # These listeners precede those of the sessions, so a lease is revoked before its session closes.
         self.fleets.add_listener(self._apply_fleet)
         self.rounds.add_listener(lambda _: self.leases.revoke_unsafe_leases())
-        for source in (self.election, self.stops, self._guardrails):
+        for source in (self.election, self.stops):
             source.add_listener(self.leases.revoke_unsafe_leases)
+        self._guardrails.add_listener(self.leases.revoke_guarded_leases)
         self.election.add_listener(self._update_readiness)
         self._suspect_pushes = SuspectPushes(
-            store, stop_storage, peers, self.fleets, self.amplitudes, self.tasks, timing.retry_seconds
+            guardrail_store,
+            stop_storage,
+            peers,
+            self.fleets,
+            self.amplitudes,
+            self.tasks,
+            timing.retry_seconds,
         )
         self._violations = ViolationRecorder(
             self.presence,
@@ -307,6 +319,7 @@ class Coordinator:
                     self.faults,
                     self._incarnations,
                     self._guardrails,
+                    self._suspect_pushes,
                     self.leases,
                     self._observations,
                     self._members,

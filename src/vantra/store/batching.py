@@ -15,12 +15,19 @@ Result = TypeVar("Result")
 
 
 class Batcher(Generic[Item, Result]):
-    """Each call of `run` processes one batch at a time. It never waits for a batch to fill."""
+    """Each call of `run` processes one batch at a time. It never waits for a batch to fill.
+
+    After each batch it waits for `interval_seconds`, so that items which arrive steadily also form batches.
+    """
 
     def __init__(
-        self, process_batch: Callable[[list[Item]], Awaitable[Sequence[Result]]], batch_size: int = BATCH_SIZE
+        self,
+        process_batch: Callable[[list[Item]], Awaitable[Sequence[Result]]],
+        batch_size: int = BATCH_SIZE,
+        interval_seconds: float = 0.0,
     ) -> None:
         self._batch_size = batch_size
+        self._interval_seconds = interval_seconds
         self._process_batch = process_batch
         self._queue: deque[tuple[Item, asyncio.Future[Result]]] = deque()
         self._has_items = asyncio.Event()
@@ -47,6 +54,8 @@ class Batcher(Generic[Item, Result]):
             for (_, future), result in zip(batch, results, strict=True):
                 if not future.cancelled():
                     future.set_result(result)
+            if self._interval_seconds:
+                await asyncio.sleep(self._interval_seconds)
 
 
 class BatchTimer:

@@ -35,6 +35,7 @@ from vantra.store.interface import (
     StoreUnavailableError,
 )
 from vantra.store.limits import validate_transaction
+from vantra.store.traffic import CURRENT_TRAFFIC_CLASS, TrafficClass
 
 DEFAULT_NAMESPACE = "vantra/"
 DEFAULT_PROGRESS_SECONDS = 600.0  # etcd's default interval between progress notifications.
@@ -123,12 +124,15 @@ class EtcdStore:
         self._namespace = namespace.encode()
         self._null_write = {"request_delete_range": {"key": self._namespace + _UNUSED_KEY_SUFFIX}}
         self._progress_seconds = progress_seconds
-        self._gateway = EtcdGateway(ssl_context)
-        self._selector = EndpointSelector(self._gateway, endpoints, self._namespace, on_other_cluster)
-        # A write never waits behind reads, for a connection or for a slot.
-        self._write_gateway = EtcdGateway(ssl_context)
-        self._read_slots = asyncio.Semaphore(MAX_CONCURRENT_REQUESTS)
-        self._write_slots = asyncio.Semaphore(MAX_CONCURRENT_REQUESTS)
+        # By traffic class, and by whether they are for reads. No request waits behind one of another pool.
+        self._pools = {
+            (traffic_class, is_read): (EtcdGateway(ssl_context), asyncio.Semaphore(MAX_CONCURRENT_REQUESTS))
+            for traffic_class in TrafficClass
+            for is_read in (False, True)
+        }
+        self._gateway, _ = self._pools[TrafficClass.DEFAULT, True]  # For watches.
+        probe_gateway, _ = self._pools[TrafficClass.CONTROL, True]
+        self._selector = EndpointSelector(probe_gateway, endpoints, self._namespace, on_other_cluster)
 
     async def probe_preferred_member(self) -> None:
         """Raise `StoreError` unless `endpoints[0]` is a voter that has caught up with a quorum."""
@@ -214,8 +218,8 @@ class EtcdStore:
 
     async def close(self) -> None:
         await self._selector.close()
-        await self._gateway.close()
-        await self._write_gateway.close()
+        for gateway, _ in self._pools.values():
+            await gateway.close()
 
     async def _read_ranges(
         self, ranges: Sequence[Mapping[str, object]], revision: int
@@ -235,8 +239,8 @@ class EtcdStore:
         loop, router = asyncio.get_running_loop(), self._selector.router
         deadline = loop.time() + FAILOVER_TIMEOUT_SECONDS
         timeout_seconds = REQUEST_TIMEOUT_SECONDS
-        gateway = self._gateway if is_idempotent else self._write_gateway
-        async with self._read_slots if is_idempotent else self._write_slots:
+        gateway, slots = self._pools[CURRENT_TRAFFIC_CLASS.get(), is_idempotent]
+        async with slots:
             while True:
                 endpoint = router.choose_endpoint(await self._selector.get_endpoint(deadline))
                 minimum_revision = self._selector.highest_revision

@@ -6,10 +6,16 @@ the limit was also violated without a push, or the sender turned out to affect t
 guardrails too little or not at all. A stronger coupling that stays well within the limits regains its
 amplitude in steps, each of which a sweep measures before the next. A violation undoes those steps.
 A violation with several suspects halves each, until another of them explains it.
+
+All loops on a resource can report at once, and all of their reports change the same senders' records. So a
+worker applies the waiting reports of a sender in one transaction.
 """
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
+from functools import partial
+from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
@@ -17,26 +23,35 @@ from msgspec.structs import replace
 from vantra.coordinator.audit import AuditLog
 from vantra.coordinator.membership.service_clock import ServiceClock
 from vantra.coordinator.safety.guardrail_margins import compute_safe_amplitude
+from vantra.coordinator.safety.violation_onsets import ONSET_PREFIX, ViolationOnset, decode_onsets
 from vantra.coordinator.tasks import Observable
 from vantra.fleet.model import Loop
 from vantra.fleet.topology import Topology
 from vantra.planning.sweeps.rules import MIN_AMPLITUDE
 from vantra.protocol.sweeps import ConflictError
 from vantra.protocol.verdicts import Verdict
-from vantra.store.codec import Codec, StoredFormatError
+from vantra.store.batching import Batcher
+from vantra.store.codec import StoredFormatError
+from vantra.store.compressing_codec import CompressingCodec
 from vantra.store.interface import Compare, Delete, Entry, Put, Store
 from vantra.store.mirror import Mirror, load_prefix
 from vantra.store.receivers import ReceiverRepository
 from vantra.store.sweeps import SweepRepository, require_commit
 
 AMPLITUDE_PREFIX = "amplitude/"
-# By sender: the latest violations that reduced it. They outlast the reduction, as agents repeat reports.
-_ONSET_PREFIX = "violation-onset/"
-_MAX_ONSET_COUNT = 64  # Bounds the record. Repeating an evicted violation only lowers the amplitude.
 REDUCTION_FACTOR = 0.5
 # The evidence can be wrong, so after n restorations the next one waits `RESTORE_BACKOFF**n - 1` weeks.
 RESTORE_BACKOFF = 4
 _WEEK_SECONDS = 7 * 24 * 3600.0
+# Keeps a record and its onsets within one transaction, whatever the length of the reporters' ids. Further
+# violations of one amplitude share an entry with `FURTHER_REPORTERS`, which no evidence lifts.
+MAX_VIOLATION_COUNT = 4000
+FURTHER_REPORTERS = "*"
+MAX_BATCH_UPDATES = 4096
+# The senders that a worker updates at once: to lower their amplitudes, and otherwise.
+REDUCTION_CONCURRENCY, ANNOTATION_CONCURRENCY = 32, 4
+# Event-loop time between batches of updates that lower no amplitude. They only restrict later restorations.
+ANNOTATION_INTERVAL_SECONDS = 0.1
 
 
 class Violation(msgspec.Struct, frozen=True):
@@ -54,21 +69,6 @@ class Violation(msgspec.Struct, frozen=True):
         return max(self.compute_reduced_amplitude(), self.raised_amplitude)
 
 
-class ViolationOnset(msgspec.Struct, frozen=True):
-    """Identifies a violation across reports, whose times differ by their network delays."""
-
-    reporter: str
-    time: float
-    tolerance_seconds: float
-
-    def matches(self, other: "ViolationOnset") -> bool:
-        return self.reporter == other.reporter and abs(self.time - other.time) <= self.tolerance_seconds
-
-
-class _OnsetLog(msgspec.Struct, frozen=True):
-    onsets: tuple[ViolationOnset, ...] = ()
-
-
 class ReducedAmplitude(msgspec.Struct, frozen=True):
     loop: str
     amplitude: float
@@ -76,11 +76,6 @@ class ReducedAmplitude(msgspec.Struct, frozen=True):
     reduced_at: float
     violations: tuple[Violation, ...] = ()
     restore_count: int = 0
-
-    def shares_violation(self, other: "ReducedAmplitude") -> bool:
-        """Return whether both senders are suspects of one violation."""
-        pairs = (self, other), (other, self)
-        return any(second.loop in x.other_suspects for first, second in pairs for x in first.violations)
 
     def applies_to(self, loop: Loop | None) -> bool:
         if loop is None or not self.amplitude:
@@ -95,8 +90,19 @@ class ReducedAmplitude(msgspec.Struct, frozen=True):
         return self.violations if is_complete else (Violation(self.amplitude / REDUCTION_FACTOR),)
 
 
-_CODEC = Codec(ReducedAmplitude)
-_ONSET_CODEC = Codec(_OnsetLog)
+class _NewViolation(NamedTuple):
+    sender: Loop
+    violation: Violation
+    onset: ViolationOnset | None
+
+
+class _OutsideCause(NamedTuple):
+    sender_id: str
+    reporter: str
+
+
+_Update = _NewViolation | _OutsideCause
+_CODEC = CompressingCodec(ReducedAmplitude)
 
 
 def _build_fallback_record(loop_id: str) -> ReducedAmplitude:
@@ -109,13 +115,6 @@ def _decode_entry(entry: Entry) -> ReducedAmplitude:
         return _CODEC.decode(entry.value)
     except StoredFormatError:
         return _build_fallback_record(entry.key.removeprefix(AMPLITUDE_PREFIX))
-
-
-def _decode_onsets(entry: Entry | None) -> tuple[ViolationOnset, ...]:
-    try:
-        return _ONSET_CODEC.decode(entry.value).onsets if entry else ()
-    except StoredFormatError:
-        return ()
 
 
 def compute_push_values(loop: Loop, amplitude: float) -> tuple[dict[str, float], ...]:
@@ -139,6 +138,64 @@ def _replace_violations(
     return replace(record, amplitude=amplitude, push_values=values, violations=tuple(violations))
 
 
+def _add_violations(
+    record: ReducedAmplitude | None, sender: Loop, additions: Sequence[Violation], now: float
+) -> ReducedAmplitude:
+    """Add the violations that `record` lacks. They have one amplitude, and either all or none a reporter."""
+    if not (record and record.applies_to(sender)):
+        record = ReducedAmplitude(sender.id, 1.0, (), 0.0)
+    violations, amplitude = record.list_violations(), additions[0].amplitude
+    is_anonymous = additions[0].reporter is None
+
+    def get_repeated_reporter(violation: Violation) -> str | None:
+        return None if is_anonymous else violation.reporter
+
+    peers = [x for x in violations if x.amplitude == amplitude]
+    raised_reporters = {get_repeated_reporter(x) for x in peers if x.raised_amplitude}
+    known_reporters = set(map(get_repeated_reporter, peers)) - raised_reporters
+    new: dict[str | None, Violation] = {}
+    for addition in additions:
+        if addition.reporter in known_reporters:
+            continue
+        if addition.reporter and len(violations) + len(new) >= MAX_VIOLATION_COUNT:
+            addition = Violation(amplitude, FURTHER_REPORTERS)
+        if addition.reporter not in known_reporters:
+            new.setdefault(addition.reporter, addition)
+    if not new:
+        return record
+    base = min((x.compute_reduced_amplitude() for x in violations), default=0.0)
+    base = base if REDUCTION_FACTOR * amplitude < base < amplitude else 0.0
+    anonymous = Violation(amplitude, base_amplitude=base)  # A violation with a reporter replaces it.
+    others = [
+        replace(x, raised_amplitude=0.0)
+        for x in violations
+        if x != anonymous and not (x.amplitude == amplitude and get_repeated_reporter(x) in new)
+    ]
+    return _replace_violations(
+        replace(record, reduced_at=now),
+        sender,
+        [*others, *(replace(x, base_amplitude=base) for x in new.values())],
+    )
+
+
+def _apply_updates(
+    record: ReducedAmplitude | None, updates: Sequence[_Update], now: float
+) -> ReducedAmplitude | None:
+    """An outside cause refers to saved violations, so it marks none of those in `updates`."""
+    if record and (reporters := {x.reporter for x in updates if isinstance(x, _OutsideCause)}):
+        marked = (
+            replace(x, has_outside_cause=True) if x.reporter in reporters else x for x in record.violations
+        )
+        record = replace(record, violations=tuple(marked))
+    groups: dict[tuple[int, float, bool], list[_NewViolation]] = defaultdict(list)
+    for x in updates:
+        if isinstance(x, _NewViolation):
+            groups[id(x.sender), x.violation.amplitude, x.violation.reporter is None].append(x)
+    for group in groups.values():
+        record = _add_violations(record, group[0].sender, [x.violation for x in group], now)
+    return record
+
+
 def select_amplitudes(records: Mapping[str, ReducedAmplitude], topology: Topology) -> dict[str, float]:
     return {
         loop.id: record.amplitude
@@ -155,12 +212,21 @@ class Amplitudes(Observable[[str]]):
         self._store = store
         self._audit = audit
         self._clock = clock
-        self.mirror = self.create_mirror(lambda sender_id, *_: self._notify_listeners(sender_id))
+        self.mirror = self.create_mirror(self._apply_change)
         self._is_mirror_needed = asyncio.Event()
+        self._other_suspects: dict[str, set[str]] = {}  # By sender: those that its record names.
+        self._naming_senders: dict[str, set[str]] = defaultdict(set)  # The inverse relation.
+        self._reductions = Batcher(partial(self._save_batch, REDUCTION_CONCURRENCY), MAX_BATCH_UPDATES)
+        self._annotations = Batcher(
+            partial(self._save_batch, ANNOTATION_CONCURRENCY), MAX_BATCH_UPDATES, ANNOTATION_INTERVAL_SECONDS
+        )
 
     async def run(self) -> None:
-        await self._is_mirror_needed.wait()
-        await self.mirror.run()
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._reductions.run())
+            group.create_task(self._annotations.run())
+            await self._is_mirror_needed.wait()
+            await self.mirror.run()
 
     def start_mirror(self) -> None:
         """A fleet without guardrails needs none, unless a grant fails at `get_fence`."""
@@ -175,6 +241,10 @@ class Amplitudes(Observable[[str]]):
 
     def get_amplitude(self, sender: Loop) -> float:
         return record.amplitude if (record := self.get_reduction(sender)) else 1.0
+
+    def list_other_suspects(self, sender_id: str) -> set[str]:
+        """Return the senders that share a recorded violation with this one."""
+        return {*self._other_suspects.get(sender_id, ()), *self._naming_senders.get(sender_id, ())}
 
     async def read_amplitudes(self, senders: Sequence[Loop]) -> list[float]:
         """Like `get_amplitude`, but linearizable."""
@@ -201,42 +271,15 @@ class Amplitudes(Observable[[str]]):
 
         Raises `StaleStateError` if a change is due and `fence` is false.
         """
-
-        def add_violation(record: ReducedAmplitude | None) -> ReducedAmplitude:
-            if not (record and record.applies_to(sender)):
-                record = ReducedAmplitude(sender.id, 1.0, (), 0.0)
-            violations = record.list_violations()
-            repeated = [x for x in violations if x.amplitude == amplitude and reporter in (None, x.reporter)]
-            if repeated and not any(x.raised_amplitude for x in repeated):
-                return record
-            base = min((x.compute_reduced_amplitude() for x in violations), default=0.0)
-            base = base if REDUCTION_FACTOR * amplitude < base < amplitude else 0.0
-            violation = Violation(amplitude, base_amplitude=base)
-            others = [replace(x, raised_amplitude=0.0) for x in violations if x not in (violation, *repeated)]
-            record = replace(record, reduced_at=self._clock.get_time())
-            return _replace_violations(
-                record,
-                sender,
-                [*others, replace(violation, reporter=reporter, other_suspects=other_suspects)],
-            )
-
-        return await self._update_record(sender.id, add_violation, onset, fence)
-
-    async def has_onset(self, sender_ids: Sequence[str], onset: ViolationOnset) -> bool:
-        """Return whether the violation is recorded for one of the senders."""
-        entries = await self._store.get_many([_ONSET_PREFIX + x for x in sender_ids])
-        return any(onset.matches(x) for entry in entries for x in _decode_onsets(entry))
+        update = _NewViolation(sender, Violation(amplitude, reporter, other_suspects=other_suspects), onset)
+        if fence:
+            return await self._save_updates(sender.id, [update], fence)
+        record = self.mirror.values.get(sender.id)
+        is_reduced = record is not None and record.amplitude <= REDUCTION_FACTOR * amplitude
+        return await self._submit_update(self._annotations if is_reduced else self._reductions, update)
 
     async def record_outside_cause(self, sender_id: str, reporter: str) -> None:
-        def mark_violations(record: ReducedAmplitude | None) -> ReducedAmplitude | None:
-            if record is None:
-                return None
-            violations = (
-                replace(x, has_outside_cause=True) if x.reporter == reporter else x for x in record.violations
-            )
-            return replace(record, violations=tuple(violations))
-
-        await self._update_record(sender_id, mark_violations)
+        await self._submit_update(self._annotations, _OutsideCause(sender_id, reporter))
 
     async def restore_amplitudes(
         self, topology: Topology, compares: Sequence[Compare], *, only_explained: bool = False
@@ -359,27 +402,57 @@ class Amplitudes(Observable[[str]]):
         state = (await ReceiverRepository(self._store).load_receiver(receiver)).state
         return state.verdicts if state else ()
 
-    async def _update_record(
-        self,
-        sender_id: str,
-        update: Callable[[ReducedAmplitude | None], ReducedAmplitude | None],
-        onset: ViolationOnset | None = None,
-        fence: Compare | None = None,
+    def _apply_change(self, sender_id: str, _: object, record: ReducedAmplitude | None) -> None:
+        for other_id in self._other_suspects.pop(sender_id, ()):
+            self._naming_senders[other_id].discard(sender_id)
+        if record and (other_ids := {x for violation in record.violations for x in violation.other_suspects}):
+            self._other_suspects[sender_id] = other_ids
+            for other_id in other_ids:
+                self._naming_senders[other_id].add(sender_id)
+        self._notify_listeners(sender_id)
+
+    async def _submit_update(self, batcher: Batcher[_Update, int | BaseException], update: _Update) -> int:
+        if isinstance(result := await batcher.submit_item(update), BaseException):
+            raise result
+        return result
+
+    async def _save_batch(self, concurrency: int, updates: list[_Update]) -> list[int | BaseException]:
+        """Return, for each update, the revision of its sender's record or the error of that sender."""
+        sender_ids = [x.sender.id if isinstance(x, _NewViolation) else x.sender_id for x in updates]
+        groups: dict[str, list[_Update]] = defaultdict(list)
+        for sender_id, update in zip(sender_ids, updates, strict=True):
+            groups[sender_id].append(update)
+        slots = asyncio.Semaphore(concurrency)
+
+        async def save_group(sender_id: str) -> int:
+            async with slots:
+                return await self._save_updates(sender_id, groups[sender_id])
+
+        outcomes = await asyncio.gather(*map(save_group, groups), return_exceptions=True)
+        results = dict(zip(groups, outcomes, strict=True))
+        return [results[sender_id] for sender_id in sender_ids]
+
+    async def _save_updates(
+        self, sender_id: str, updates: Sequence[_Update], fence: Compare | None = None
     ) -> int:
-        """Return the record's revision. `update` is applied at most once for each `onset`."""
-        key, onset_key = AMPLITUDE_PREFIX + sender_id, _ONSET_PREFIX + sender_id
+        """Return the record's revision. A violation is applied at most once for each onset."""
+        key, onset_key = AMPLITUDE_PREFIX + sender_id, ONSET_PREFIX + sender_id
         while True:
             entry, onset_entry = await self._store.get_many([key, onset_key])
             old_record, old_revision = (_decode_entry(entry), entry.revision) if entry else (None, 0)
+            onsets, has_new_onset, new_updates = decode_onsets(onset_entry), False, []
+            for update in updates:
+                if isinstance(update, _NewViolation) and update.onset:
+                    if onsets.has_onset(update.onset):
+                        continue
+                    onsets.add_onset(update.onset)
+                    has_new_onset = True
+                new_updates.append(update)
             compares, puts = [Compare(key, old_revision)], []
-            if onset:
-                onsets = _decode_onsets(onset_entry)
-                if any(map(onset.matches, onsets)):
-                    return old_revision
+            if has_new_onset:
                 compares.append(Compare(onset_key, onset_entry.revision if onset_entry else 0))
-                onset_log = _OnsetLog((*onsets, onset)[-_MAX_ONSET_COUNT:])
-                puts.append(Put(onset_key, _ONSET_CODEC.encode(onset_log)))
-            record = update(old_record)
+                puts.append(Put(onset_key, onsets.encode_onsets()))
+            record = _apply_updates(old_record, new_updates, self._clock.get_time())
             if record and record != old_record:
                 puts.append(Put(key, _CODEC.encode(record)))
             if not puts:

@@ -5,7 +5,7 @@ Alarms travel with presence, so every node has them and the sender's own node en
 
 import asyncio
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Set
 
 from vantra.coordinator.membership.presence import Presence
 from vantra.coordinator.membership.service_clock import ServiceClock
@@ -32,8 +32,8 @@ def list_guarded_resources(loop: Loop, channel_index: int | None = None) -> list
     ]
 
 
-class Guardrails(Observable[[]]):
-    """Listeners are called when pushes in progress must be checked again."""
+class Guardrails(Observable[[Set[str]]]):
+    """Listeners get the resources whose pushes in progress must be checked again."""
 
     def __init__(self, presence: Presence, clock: ServiceClock) -> None:
         super().__init__()
@@ -101,7 +101,7 @@ class Guardrails(Observable[[]]):
             loop_id: deadline for loop_id, deadline in self._offline_deadlines.items() if deadline > now
         }
         self._first_deadline = min(self._offline_deadlines.values(), default=math.inf)
-        self._notify_listeners()
+        self._notify_listeners(self._guarding_loops.keys())
 
     def _apply_presence(self, loop_id: str) -> None:
         if not self._topology or not (loop := self._topology.loops.get(loop_id)):
@@ -110,7 +110,7 @@ class Guardrails(Observable[[]]):
         if not self._index_loop(loop):
             return
         if self._presence.is_online(loop_id):
-            self._notify_listeners()
+            self._notify_listeners(set(loop.resources))
         else:
             seconds = RECONNECT_TRIALS * loop.get_trial_seconds(self._topology.settings) / self._clock.speed
             deadline = self._offline_deadlines[loop_id] = asyncio.get_running_loop().time() + seconds

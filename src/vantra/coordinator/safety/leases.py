@@ -7,7 +7,7 @@ first cancels the rounds that it affects.
 """
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Set
 from contextlib import suppress
 from dataclasses import dataclass
 
@@ -103,6 +103,7 @@ class Leases(Observable[[str]]):
         self._ungranted_ids: dict[str, str] = {}
         self._granted_version = 0  # The fleet version of this node's last grant.
         self._has_guarded_lease = asyncio.Event()
+        self._urged_ids: set[str] = set()  # The experiments whose senders were just told of an alarm.
         presence.add_listener(self._revoke_if_unsafe)
         amplitudes.add_listener(self._revoke_if_unsafe)
 
@@ -254,11 +255,26 @@ class Leases(Observable[[str]]):
         self._ungranted_ids.pop(sender, None)
 
     def revoke_unsafe_leases(self) -> None:
-        for sender in list(self._local_leases):
-            self._revoke_if_unsafe(sender)
-        revoked = [local.record.lease for local in self._local_leases.values() if local.revocation_reason]
-        for lease in (*revoked, *self._quarantines.list_leases()):
-            if self._find_urgent_reason(lease):
+        self._review_leases(list(self._local_leases.values()), self._quarantines.list_leases())
+
+    def revoke_guarded_leases(self, resources: Set[str]) -> None:
+        """Like `revoke_unsafe_leases` for the leases on `resources`. It runs for each guardrail report."""
+        self._review_leases(
+            [x for x in self._local_leases.values() if not resources.isdisjoint(x.record.lease.locks)],
+            (x for x in self._quarantines.list_incidents(resources) if x.state is LeaseState.QUARANTINED),
+        )
+
+    def _review_leases(self, local_leases: list[_LocalLease], quarantined_leases: Iterable[Lease]) -> None:
+        for local in local_leases:
+            self._revoke_if_unsafe(local.record.lease.sender)
+        revoked = [local.record.lease for local in local_leases if local.revocation_reason]
+        for lease in sorted((*revoked, *quarantined_leases), key=lambda lease: lease.sender):
+            # One message for each report would overflow the sender's connection. The session repeats it.
+            if lease.experiment_id not in self._urged_ids and self._find_urgent_reason(lease):
+                self._urged_ids.add(lease.experiment_id)
+                asyncio.get_running_loop().call_later(
+                    self._timing.retry_seconds, self._urged_ids.discard, lease.experiment_id
+                )
                 self._notify_listeners(lease.sender)
 
     def list_proof_requests(self, sender: str, incarnation: str | None) -> list[RevokeLease | ProveNeutral]:

@@ -1,6 +1,7 @@
 """Which loops have confirmed a stop: each process has answered, and no lease of the loop may be open."""
 
 import asyncio
+import itertools
 import math
 from collections.abc import Callable, Iterable
 from contextlib import suppress
@@ -11,17 +12,17 @@ from vantra.coordinator.membership.presence import Presence, compute_process_id
 from vantra.coordinator.membership.service_clock import ServiceClock
 from vantra.coordinator.safety.local_stops import LocalStops
 from vantra.coordinator.safety.quarantines import Quarantines
-from vantra.coordinator.safety.stop_records import CONFIRMED_PREFIX, StopRepository
+from vantra.coordinator.safety.stop_records import NAMES_CODEC, StopRepository
 from vantra.coordinator.safety.stop_storage import StopStorage
 from vantra.coordinator.tasks import retry_store_errors
 from vantra.fleet.topology import Topology
 from vantra.leasing.rules import QUARANTINE_DELAY_LEASES
-from vantra.store.batch_writer import BatchWriter
-from vantra.store.codec import Codec, StoredFormatError
+from vantra.store.codec import StoredFormatError
+from vantra.store.interface import StoreError
 from vantra.store.leases import SENDER_LOCK_PREFIX
 
 _SUFFIX = ".confirmed"
-_NAMES_CODEC = Codec(list[str])
+MAX_LIST_NAMES = 8000  # Of up to 142 bytes each, within one transaction.
 _UNKNOWN_PROCESS_ID = -1
 
 
@@ -84,7 +85,6 @@ class StopConfirmations:
     def __init__(
         self,
         repository: StopRepository,
-        writer: BatchWriter,
         storage: StopStorage,
         local_stops: LocalStops,
         presence: Presence,
@@ -94,7 +94,6 @@ class StopConfirmations:
         retry_seconds: float,
     ) -> None:
         self._repository = repository
-        self._writer = writer
         self._storage = storage
         self._local_stops = local_stops
         self._presence = presence
@@ -104,6 +103,8 @@ class StopConfirmations:
         self._retry_seconds = retry_seconds
         self._names: dict[str, set[str]] = {}  # Of this worker's sessions, by stop id.
         self._has_new_names = asyncio.Event()
+        self._unsaved_names: dict[str, dict[str, None]] = {}  # Those that the store lacks, by stop id.
+        self._has_unsaved_names = asyncio.Event()
 
     async def load_holders(self) -> None:
         read_senders = partial(self._repository.read_names, SENDER_LOCK_PREFIX)
@@ -111,31 +112,50 @@ class StopConfirmations:
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
-            group.create_task(self._writer.run())
+            group.create_task(self._save_names())
             while True:
                 await self._has_new_names.wait()
                 self._has_new_names.clear()
                 for stop_id in dict.fromkeys(copy.stop.id for copy in self._local_stops.copies.values()):
-                    value = _NAMES_CODEC.encode(sorted(self._names.get(stop_id, ())))
+                    value = NAMES_CODEC.encode(sorted(self._names.get(stop_id, ())))
                     with suppress(OSError):  # The loops then stay listed as unconfirmed.
                         await self._storage.save_value(f"{stop_id}.{self._worker_id}{_SUFFIX}", value)
                 await asyncio.sleep(self._retry_seconds)
 
+    async def _save_names(self) -> None:
+        """The confirmations that arrive during one write share the next, and its key."""
+        for list_index in itertools.count():
+            while not self._unsaved_names:
+                self._has_unsaved_names.clear()
+                await self._has_unsaved_names.wait()
+            stop_id = next(iter(self._unsaved_names))
+            unsaved = self._unsaved_names.pop(stop_id)
+            names = list(itertools.islice(unsaved, MAX_LIST_NAMES))
+            try:
+                await self._repository.save_confirmations(stop_id, f"{self._worker_id}.{list_index}", names)
+                unsaved = dict.fromkeys(itertools.islice(unsaved, MAX_LIST_NAMES, None))
+            except StoreError:
+                await asyncio.sleep(self._retry_seconds)
+            if unsaved and stop_id in self._names:
+                self._unsaved_names.setdefault(stop_id, {}).update(unsaved)
+
     def record_confirmation(self, stop_id: str, loop_id: str, incarnation: str) -> None:
         for name in (loop_id, f"{loop_id}/{compute_process_id(incarnation)}"):
             self._names.setdefault(stop_id, set()).add(name)
-            self._writer.enqueue_value(f"{CONFIRMED_PREFIX}{stop_id}/{name}", b"")
+            self._unsaved_names.setdefault(stop_id, {})[name] = None
+        self._has_unsaved_names.set()
         self._has_new_names.set()
 
     def forget_stop(self, stop_id: str) -> None:
         self._names.pop(stop_id, None)
+        self._unsaved_names.pop(stop_id, None)
 
     def delete_files(self, stop_id: str) -> None:
         for name in self._load_files(stop_id):
             self._local_stops.delete_file(name)
 
     async def read_confirmed_loops(self, stop_id: str) -> set[str]:
-        names = await self._repository.read_names(f"{CONFIRMED_PREFIX}{stop_id}/")
+        names = await self._repository.read_confirmations(stop_id)
         # A replacement process cannot confirm for a predecessor whose lease is still open.
         senders = await self._repository.read_names(SENDER_LOCK_PREFIX)
         return self._select_loops(names, self._presence.list_process_ids) - senders
@@ -145,7 +165,7 @@ class StopConfirmations:
         names = set(self._names.get(stop_id, ()))
         for value in self._load_files(stop_id).values():
             with suppress(StoredFormatError):
-                names.update(_NAMES_CODEC.decode(value))
+                names.update(NAMES_CODEC.decode(value))
         return self._select_loops(names, self._holders.list_process_ids)
 
     def _load_files(self, stop_id: str) -> dict[str, bytes]:

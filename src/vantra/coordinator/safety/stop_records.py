@@ -4,7 +4,7 @@ stop/<id>              the stop, with the union of the scopes of all requests wi
 stop/.version          rewritten with each change; grants compare its revision
 stop-cleared/<id>      the release, so that a copy that arrives late does not bring the stop back
 stop-copy/<name>       marks an acknowledged copy that the store has received, so that it counts once
-stop-confirmed/<id>/   the loops and processes that have confirmed
+stop-confirmed/<id>/   lists of the loops and processes that have confirmed
 """
 
 import math
@@ -26,7 +26,7 @@ from vantra.store.interface import (
     Store,
     StoreFullError,
 )
-from vantra.store.mirror import load_prefix
+from vantra.store.mirror import decode_optional, load_prefix
 
 STOP_PREFIX = "stop/"
 CLEARED_PREFIX = "stop-cleared/"
@@ -67,6 +67,7 @@ class _Release(msgspec.Struct, frozen=True):
 
 
 STOP_CODEC = Codec(Stop)
+NAMES_CODEC = Codec(list[str])
 _RELEASE_CODEC = Codec(_Release)
 
 
@@ -119,8 +120,26 @@ class StopRepository:
     async def read_names(self, prefix: str) -> set[str]:
         return {entry.key.removeprefix(prefix) for entry in (await load_prefix(self._store, prefix)).entries}
 
-    async def is_cleared(self, stop_id: str) -> bool:
-        return await self._store.get(CLEARED_PREFIX + stop_id) is not None
+    async def save_confirmations(self, stop_id: str, list_id: str, names: list[str]) -> None:
+        await self._store.commit(
+            [], [Put(f"{CONFIRMED_PREFIX}{stop_id}/.{list_id}", NAMES_CODEC.encode(names))]
+        )
+
+    async def read_confirmations(self, stop_id: str) -> set[str]:
+        """An earlier release saved each name as a key without a value. A corrupt list confirms nothing."""
+        prefix, names = f"{CONFIRMED_PREFIX}{stop_id}/", set[str]()
+        for entry in (await load_prefix(self._store, prefix)).entries:
+            if entry.value:
+                names.update(decode_optional(entry, NAMES_CODEC.decode) or ())
+            else:
+                names.add(entry.key.removeprefix(prefix))
+        return names
+
+    async def read_cleared_flags(self, stop_ids: Sequence[str]) -> list[bool]:
+        """Return whether each stop is cleared."""
+        keys = sorted({CLEARED_PREFIX + stop_id for stop_id in stop_ids})
+        cleared_keys = {entry.key for entry in await self._store.get_many(keys) if entry}
+        return [CLEARED_PREFIX + stop_id in cleared_keys for stop_id in stop_ids]
 
     async def is_released(self, copy: StopCopy) -> bool:
         return (await self._read_state(copy))[0]

@@ -43,12 +43,13 @@ from vantra.coordinator.timing import CoordinatorTiming
 from vantra.fleet.model import Loop
 from vantra.fleet.topology import Topology
 from vantra.protocol.sweeps import ConflictError
-from vantra.store.batch_writer import BatchWriter
+from vantra.store.batching import Batcher
 from vantra.store.interface import Compare, Store, StoreError
 from vantra.store.mirror import Mirror
 
 MAX_STOP_RESOURCES = 10_000
 HEARTBEATS_PER_POLL = 2
+MAX_BATCH_QUERIES = 4096
 _STOP_ID = re.compile(r"[A-Za-z0-9_-]{1,64}")
 _LIST_COPIES = PeerMethod("list_stop_copies", str, list[StopCopy], timeout_factor=0.5)
 
@@ -100,6 +101,8 @@ class Stops(Observable[[]]):
         self._timing = timing
         process_id = self._draw_id()
         self._repository = StopRepository(store, audit, clock, process_id)
+        # Every agent that was offline at a stop's release asks about it when it returns.
+        self._cleared_queries = Batcher(self._repository.read_cleared_flags, MAX_BATCH_QUERIES)
         self._mirror: Mirror[Stop | None] = Mirror(
             store,
             STOP_PREFIX,
@@ -111,7 +114,6 @@ class Stops(Observable[[]]):
         self._holders = LeaseHolders(presence, election, clock, get_topology)
         self._confirmations = StopConfirmations(
             self._repository,
-            BatchWriter(store, timing.retry_seconds),
             storage,
             self._local,
             presence,
@@ -206,7 +208,7 @@ class Stops(Observable[[]]):
 
     async def is_stop_cleared(self, stop_id: str) -> bool:
         """Also true for a `stop_id` that no stop can have."""
-        return not _STOP_ID.fullmatch(stop_id) or await self._repository.is_cleared(stop_id)
+        return not _STOP_ID.fullmatch(stop_id) or await self._cleared_queries.submit_item(stop_id)
 
     async def list_statuses(self) -> list[StopStatus]:
         """Return the stops in force. Without a quorum, return what this node knows."""
@@ -251,7 +253,7 @@ class Stops(Observable[[]]):
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
-            for service in (self._mirror, self._local, self._confirmations):
+            for service in (self._mirror, self._local, self._confirmations, self._cleared_queries):
                 group.create_task(service.run())
             group.create_task(self._forward_copies())
             group.create_task(self._poll_stops())

@@ -1,53 +1,85 @@
-"""Reduces each sender whose push may have caused a violation, also across an outage of the store."""
+"""Reduces each sender whose push may have caused a violation, also across an outage of the store.
+
+The reports that wait at a worker share their reads, so its requests do not grow with their number.
+"""
 
 import asyncio
-import logging
 import math
-import zlib
+from collections.abc import Iterable
 from contextlib import suppress
-
-import msgspec
+from typing import NamedTuple
 
 from vantra.coordinator.fleet_registry import FleetRegistry
-from vantra.coordinator.replication.peers import PeerMethod, Peers
-from vantra.coordinator.safety.amplitudes import Amplitudes, ViolationOnset, compute_push_values, has_new_push
+from vantra.coordinator.replication.peers import Peers
+from vantra.coordinator.safety.amplitudes import Amplitudes, compute_push_values, has_new_push
 from vantra.coordinator.safety.stop_storage import StopStorage
+from vantra.coordinator.safety.violation_onsets import ONSET_PREFIX, OnsetIndex, ViolationOnset, decode_onsets
+from vantra.coordinator.safety.violation_reports import ReportCopies, SuspectPush, ViolationReport
 from vantra.coordinator.tasks import RequestTasks
+from vantra.fleet.model import Loop
+from vantra.fleet.topology import Topology
 from vantra.leasing.rules import compute_push_end
-from vantra.store.codec import Codec, SkipCorruptRecord, StoredFormatError
-from vantra.store.interface import Store, StoreError
-from vantra.store.leases import LEASE_PREFIX, LeaseRepository, parse_round_id
+from vantra.planning.sweeps.ledger import RoundUsage
+from vantra.store.batching import Batcher
+from vantra.store.codec import SkipCorruptRecord, StoredFormatError
+from vantra.store.interface import Store, StoreError, StoreUnavailableError
+from vantra.store.leases import LEASE_PREFIX, RECORD_CODEC, parse_round_id
+from vantra.store.mirror import decode_optional
 from vantra.store.rounds import RoundRepository, get_header_key
 
-logger = logging.getLogger(__name__)
-
-_SUFFIX = ".violation"
-
-
-class SuspectPush(msgspec.Struct, frozen=True):
-    experiment_id: str
-    sender: str
-    amplitude: float
-    push_values: tuple[dict[str, float], ...]  # Of each probe, at `amplitude`.
-    start: float
-    end: float  # As planned; it counts only if the lease's record is deleted.
+MAX_BATCH_REPORTS = 4096
+# Event-loop time. A steady stream of reports then takes at most 50 batches a second.
+BATCH_INTERVAL_SECONDS = 0.02
 
 
-class ViolationReport(msgspec.Struct, frozen=True):
-    """Each of `suspects` may be the cause if its push was in force at some time from `since` on."""
-
-    reporter: str
-    since: float
-    suspects: tuple[SuspectPush, ...]
+class _Query(NamedTuple):
+    report: ViolationReport
+    may_be_repeated: bool
 
 
-_CODEC = Codec(ViolationReport)
-_RECORD_VIOLATION = PeerMethod("record_violation", ViolationReport, bool, timeout_factor=1.0)
+class _Attribution(NamedTuple):
+    onset: ViolationOnset | None
+    causes: list[SuspectPush]
+    # By experiment id: each suspect whose push values are unchanged. New ones end a reduction.
+    senders: dict[str, Loop]
+
+
+def _build_onset(report: ViolationReport, topology: Topology) -> ViolationOnset | None:
+    """Two violations start at least two trials apart."""
+    if (reporter := topology.loops.get(report.reporter)) is None:
+        return None
+    return ViolationOnset(reporter.id, report.since, reporter.get_trial_seconds(topology.settings))
+
+
+def _get_deleted_push_end(suspect: SuspectPush, usage: RoundUsage | None) -> float:
+    """Like `compute_push_end`, for a push of a deleted round. By default, it ended as planned."""
+    if usage is None:
+        return suspect.end
+    if suspect.sender in usage.loops and not usage.loops[suspect.sender].pulse_count:
+        return -math.inf
+    return usage.voided_push_ends.get(suspect.experiment_id, suspect.end)
+
+
+def _select_causes(
+    report: ViolationReport, lease_ends: dict[str, float], usages: dict[int, RoundUsage | None]
+) -> list[SuspectPush]:
+    causes = {}
+    for suspect in sorted(report.suspects, key=lambda suspect: suspect.amplitude):
+        if (end := lease_ends.get(suspect.experiment_id)) is None:
+            round_id = parse_round_id(suspect.experiment_id)
+            end = _get_deleted_push_end(suspect, usages[round_id]) if round_id in usages else -math.inf
+        if end >= max(suspect.start, report.since):
+            causes[suspect.sender] = suspect
+    return list(causes.values())
+
+
+def _has_same_pushes(sender: Loop | None, suspect: SuspectPush) -> bool:
+    return sender is not None and not has_new_push(
+        compute_push_values(sender, suspect.amplitude), suspect.push_values
+    )
 
 
 class SuspectPushes:
-    """Until the store has its reductions, a report is on this node's disk and on those of its peers."""
-
     def __init__(
         self,
         store: Store,
@@ -59,119 +91,98 @@ class SuspectPushes:
         retry_seconds: float,
     ) -> None:
         self._store = store
-        self._storage = storage
-        self._peers = peers
         self._fleets = fleets
         self._amplitudes = amplitudes
-        self._tasks = tasks
         self._retry_seconds = retry_seconds
-        peers.register_handler(_RECORD_VIOLATION, self._accept_report)
+        self._copies = ReportCopies(storage, peers, tasks, self._repeat_reductions, retry_seconds)
+        self._queries = Batcher(self._attribute_reports, MAX_BATCH_REPORTS, BATCH_INTERVAL_SECONDS)
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._copies.run())
+            group.create_task(self._queries.run())
 
     async def resume_reductions(self) -> None:
-        """Continue what an earlier worker of this node has left."""
-        for name, value in self._storage.load_values().items():
-            if name.endswith(_SUFFIX):
-                try:
-                    await self._accept_report(_CODEC.decode(value))
-                except StoredFormatError as error:
-                    logger.error("Cannot read the guardrail violation in the file name=%r: %s", name, error)
+        self._copies.resume_files()
 
-    async def read_possible_causes(
-        self, report: ViolationReport, *, requires_lease: bool = False
-    ) -> list[SuspectPush]:
-        """Return one push of each sender that may be the cause: that with the largest amplitude.
+    async def read_possible_causes(self, report: ViolationReport) -> list[SuspectPush]:
+        """Return one push of each sender that may be the cause: that with the largest amplitude."""
+        if not report.suspects:
+            return []
+        return (await self._queries.submit_item(_Query(report, may_be_repeated=False))).causes
 
-        Unless `requires_lease`, the ledger replaces the deleted leases of a finished round.
-        """
-        records = await LeaseRepository(self._store).read_records([x.experiment_id for x in report.suspects])
-        leases, causes = {record.lease.experiment_id: record.lease for record in records}, {}
-        for suspect in sorted(report.suspects, key=lambda suspect: suspect.amplitude):
-            end = -math.inf
-            if lease := leases.get(suspect.experiment_id):
-                end = compute_push_end(lease)
-            elif not requires_lease:
-                end = await self._read_deleted_push_end(suspect)
-            if end >= max(suspect.start, report.since):
-                causes[suspect.sender] = suspect
-        return list(causes.values())
-
-    async def reduce_amplitudes(
-        self, report: ViolationReport, *, informs_peers: bool = True
-    ) -> list[SuspectPush]:
-        """Return the possible causes. Unless the store answers at once, the peers get the report."""
-        value = _CODEC.encode(report)
-        name = f"{zlib.crc32(value):08x}{_SUFFIX}"
-        async with asyncio.TaskGroup() as group:
-            reduction = group.create_task(self._repeat_reductions(report))
-            await asyncio.wait([reduction], timeout=self._retry_seconds)
-            for node_name in self._peers.node_names if informs_peers and not reduction.done() else ():
-                if node_name != self._peers.node_name:
-                    group.create_task(self._send_report(node_name, report))
-            while not reduction.done():
-                with suppress(OSError):
-                    await self._storage.save_value(name, value)
-                    break
-                await asyncio.wait([reduction], timeout=self._retry_seconds)
-        with suppress(OSError):  # A repeated reduction changes nothing.
-            self._storage.delete_value(name)
-        return reduction.result()
-
-    async def _is_round_deleted(self, experiment_id: str) -> bool:
-        round_id = parse_round_id(experiment_id)
-        is_finished = await self._store.get(get_header_key(round_id)) is None
-        return (
-            is_finished and not (await self._store.get_range(f"{LEASE_PREFIX}{round_id}-", limit=1)).entries
-        )
-
-    async def _read_deleted_push_end(self, suspect: SuspectPush) -> float:
-        """Like `compute_push_end`, for a push without a lease record. By default, it ended as planned."""
-        if not await self._is_round_deleted(suspect.experiment_id):
-            return -math.inf
-        round_id = parse_round_id(suspect.experiment_id)
-        with SkipCorruptRecord(f"the ledger entry of round {round_id}"):
-            if usage := await RoundRepository(self._store).load_usage(round_id):
-                if suspect.sender in usage.loops and not usage.loops[suspect.sender].pulse_count:
-                    return -math.inf
-                return usage.voided_push_ends.get(suspect.experiment_id, suspect.end)
-        return suspect.end
-
-    async def _accept_report(self, report: ViolationReport) -> bool:
-        async def reduce_amplitudes() -> None:
-            await self.reduce_amplitudes(report, informs_peers=False)
-
-        self._tasks.start_task(reduce_amplitudes())
-        return True
-
-    async def _send_report(self, node_name: str, report: ViolationReport) -> None:
-        with suppress(StoreError):
-            await self._peers.call_method(node_name, _RECORD_VIOLATION, report)
+    async def reduce_amplitudes(self, report: ViolationReport) -> list[SuspectPush]:
+        """Return the possible causes, once the store has their reductions."""
+        with self._copies.retain_report(report):
+            return await self._repeat_reductions(report)
 
     async def _repeat_reductions(self, report: ViolationReport) -> list[SuspectPush]:
         """There is no backoff, because grants resume as soon as the store accepts writes."""
         causes = None
         while True:
             with suppress(StoreError):
-                topology = (await self._fleets.load_current()).topology
-                loops, onset = topology.loops, None
-                if reporter := loops.get(report.reporter):  # Two violations start at least two trials apart.
-                    onset = ViolationOnset(
-                        reporter.id, report.since, reporter.get_trial_seconds(topology.settings)
-                    )
-                if causes is None:
-                    sender_ids = sorted({x.sender for x in report.suspects})
-                    is_repeated = bool(onset and await self._amplitudes.has_onset(sender_ids, onset))
-                    causes = await self.read_possible_causes(report, requires_lease=is_repeated)
+                # A later attempt could take the onset that an earlier one has saved for a repetition.
+                query = _Query(report, may_be_repeated=causes is None)
+                onset, new_causes, senders = await self._queries.submit_item(query)
+                causes = new_causes if causes is None else causes
                 for cause in causes:
-                    sender, others = (
-                        loops.get(cause.sender),
-                        tuple(x.sender for x in causes if x is not cause),
-                    )
-                    # New push values end a reduction.
-                    if sender and not has_new_push(
-                        compute_push_values(sender, cause.amplitude), cause.push_values
-                    ):
+                    if sender := senders.get(cause.experiment_id):
+                        others = tuple(x.sender for x in causes if x is not cause)
                         await self._amplitudes.record_violation(
                             sender, cause.amplitude, report.reporter, others, onset
                         )
                 return causes
             await asyncio.sleep(self._retry_seconds)
+
+    async def _attribute_reports(self, queries: list[_Query]) -> list[_Attribution]:
+        """The ledger replaces the deleted leases of a finished round, but not for a repeated report."""
+        suspects = {x.experiment_id: x for query in queries for x in query.report.suspects}
+        try:
+            topology = (await self._fleets.load_current()).topology
+        except StoredFormatError as error:  # The next read may reach a member with an intact copy.
+            raise StoreUnavailableError(f"cannot read the fleet: {error}") from error
+        lease_ends = await self._read_lease_ends(suspects)
+        usages = await self._read_deleted_rounds({parse_round_id(x) for x in suspects if x not in lease_ends})
+        onsets = await self._read_onsets({x.sender for x in suspects.values()}) if usages else {}
+        senders = {
+            name: topology.loops[x.sender]
+            for name, x in suspects.items()
+            if _has_same_pushes(topology.loops.get(x.sender), x)
+        }
+        attributions = []
+        for report, may_be_repeated in queries:
+            onset = _build_onset(report, topology)
+            indexes = (onsets[x.sender] for x in report.suspects if may_be_repeated and onsets)
+            is_repeated = onset is not None and any(index.has_onset(onset) for index in indexes)
+            causes = _select_causes(report, lease_ends, {} if is_repeated else usages)
+            attributions.append(_Attribution(onset, causes, senders))
+        return attributions
+
+    async def _read_lease_ends(self, suspects: dict[str, SuspectPush]) -> dict[str, float]:
+        """Return `compute_push_end` of each lease. The push of a corrupt one may still be in force."""
+        entries = await self._store.get_many([LEASE_PREFIX + name for name in suspects])
+        ends = {}
+        for name, entry in zip(suspects, entries, strict=True):
+            if entry:
+                record = decode_optional(entry, RECORD_CODEC.decode)
+                ends[name] = compute_push_end(record.lease) if record else math.inf
+        return ends
+
+    async def _read_deleted_rounds(self, round_ids: Iterable[int]) -> dict[int, RoundUsage | None]:
+        """Return the ledger's entry of each of the rounds that is finished and has no leases left."""
+        usages: dict[int, RoundUsage | None] = {}
+        for round_id in sorted(round_ids):
+            is_finished = await self._store.get(get_header_key(round_id)) is None
+            if (
+                is_finished
+                and not (await self._store.get_range(f"{LEASE_PREFIX}{round_id}-", limit=1)).entries
+            ):
+                usages[round_id] = None
+                with SkipCorruptRecord(f"the ledger entry of round {round_id}"):
+                    usages[round_id] = await RoundRepository(self._store).load_usage(round_id)
+        return usages
+
+    async def _read_onsets(self, sender_ids: set[str]) -> dict[str, OnsetIndex]:
+        sorted_ids = sorted(sender_ids)
+        entries = await self._store.get_many([ONSET_PREFIX + x for x in sorted_ids])
+        return dict(zip(sorted_ids, map(decode_onsets, entries), strict=True))

@@ -16,7 +16,8 @@ from vantra.coordinator.safety.amplitudes import Amplitudes, compute_push_values
 from vantra.coordinator.safety.guardrail_monitor import compute_report_timeout
 from vantra.coordinator.safety.guardrails import has_guardrail, list_guarded_resources
 from vantra.coordinator.safety.quarantines import Quarantines
-from vantra.coordinator.safety.suspect_pushes import SuspectPush, SuspectPushes, ViolationReport
+from vantra.coordinator.safety.suspect_pushes import SuspectPushes
+from vantra.coordinator.safety.violation_reports import SuspectPush, ViolationReport
 from vantra.coordinator.tasks import RequestTasks, retry_store_errors
 from vantra.coordinator.timing import CoordinatorTiming
 from vantra.experiment.round_index import RoundIndex
@@ -51,15 +52,12 @@ def follows_other_suspect(index: RoundIndex, experiment: Experiment, amplitudes:
     topology, sender = index.topology, index.topology.loops[experiment.sender]
     if (record := amplitudes.get_reduction(sender)) is None:
         return False
-    records = {sender.id: record}
-    for other in filter(None, map(topology.loops.get, amplitudes.mirror.values)):
-        if other_record := amplitudes.get_reduction(other):
-            records[other.id] = other_record
-    suspect_ids = [sender.id]  # Those that shared violations connect to the sender.
+    records, suspect_ids = {sender.id: record}, [sender.id]  # Those that shared violations connect to it.
     for suspect_id in suspect_ids:
-        suspect_ids += [
-            x for x in records if x not in suspect_ids and records[suspect_id].shares_violation(records[x])
-        ]
+        for other in filter(None, map(topology.loops.get, amplitudes.list_other_suspects(suspect_id))):
+            if other.id not in records and (other_record := amplitudes.get_reduction(other)):
+                records[other.id] = other_record
+                suspect_ids.append(other.id)
     earlier = (
         x
         for suspect_id in suspect_ids
@@ -70,11 +68,8 @@ def follows_other_suspect(index: RoundIndex, experiment: Experiment, amplitudes:
     last_allowed: dict[str, Experiment] = {}  # By sender. An experiment that this rule denies has no effect.
 
     def is_denied(later: Experiment) -> bool:
-        return any(
-            records[later.sender].shares_violation(records[x.sender])
-            and _can_act_together(topology, x, later)
-            for x in last_allowed.values()
-        )
+        others = filter(None, map(last_allowed.get, amplitudes.list_other_suspects(later.sender)))
+        return any(_can_act_together(topology, x, later) for x in others)
 
     for candidate in sorted(earlier, key=lambda x: (x.lease_start, x.id)):
         if not is_denied(candidate):
@@ -131,6 +126,8 @@ class ViolationRecorder:
         # Those whose violations an agent can still report, and until when their pushes can cause one.
         self._finished_rounds: dict[int, tuple[ActiveRound, float]] = {}
         self._retention: tuple[Topology | None, float] = (None, 0.0)  # The seconds for which they can.
+        # By sender: its configuration and amplitude in the last report, and its push values with those.
+        self._push_values: dict[str, tuple[Loop, float, tuple[dict[str, float], ...]]] = {}
         plans.feed.add_listener(self._retain_finished_round)
         presence.add_listener(self._record_alarms)
 
@@ -138,6 +135,7 @@ class ViolationRecorder:
         index, topology = active_round.index, active_round.index.topology
         if not active_round.is_finished:
             return
+        self._push_values.clear()
         if self._retention[0] is not topology:
             loops = filter(has_guardrail, topology.loops.values())
             delays = (compute_effect_delay(x, topology.settings, RECOVERY_TRIALS) for x in loops)
@@ -193,11 +191,21 @@ class ViolationRecorder:
             since -= DELAYED_EFFECT_TIME_CONSTANTS * max([0.0, *excesses])
         resources = set(list_guarded_resources(loop, channel_index))
         suspects: dict[str, SuspectPush] = {}
+        late_names = set()
         for name, sender, amplitude, start, end in self._iterate_pushes(loop_id, resources, since):
-            if name not in suspects and not resources.isdisjoint(sender.resources):
-                values = compute_push_values(sender, amplitude)
+            if start > time:
+                late_names.add(name)
+            elif not (name in suspects or name in late_names or resources.isdisjoint(sender.resources)):
+                values = self._get_push_values(sender, amplitude)
                 suspects[name] = SuspectPush(name, sender.id, amplitude, values, start, end)
-        return ViolationReport(loop_id, since, tuple(x for x in suspects.values() if x.start <= time))
+        return ViolationReport(loop_id, since, tuple(suspects.values()))
+
+    def _get_push_values(self, sender: Loop, amplitude: float) -> tuple[dict[str, float], ...]:
+        """The reports of a burst share one copy, which can have 30 probes of 64 parameters."""
+        cached = self._push_values.get(sender.id)
+        if cached is None or cached[0] is not sender or cached[1] != amplitude:
+            cached = self._push_values[sender.id] = sender, amplitude, compute_push_values(sender, amplitude)
+        return cached[2]
 
     def _iterate_pushes(
         self, loop_id: str, resources: set[str], since: float
