@@ -22,10 +22,20 @@ def build_demand(**fields):
 def build_requests(rows):
     """Each row is (sender, receiver, probe, cell count). Every loop has one channel."""
     senders, receivers, probes, cell_counts = np.array(rows).T
-    flags, zeros, values = np.zeros(len(rows), bool), np.zeros(len(rows), int), np.full(len(rows), 8.0)
-    widths = (cell_counts > 0).astype(int)
-    shapes = cell_counts, cell_counts, widths, zeros, zeros, values, zeros
-    return Requests(receivers, senders, receivers, probes, flags, flags, values, *shapes, flags, zeros)
+    columns = {
+        name: np.zeros(len(rows), bool if name.startswith("is_") else int) for name in Requests._fields
+    }
+    return Requests(**columns)._replace(
+        receivers=receivers,
+        senders=senders,
+        channels=receivers,
+        probes=probes,
+        deficits=np.full(len(rows), 8.0),
+        cell_counts=cell_counts,
+        min_cell_counts=cell_counts,
+        width_cells=(cell_counts > 0).astype(int),
+        cells=np.full(len(rows), 8.0),
+    )
 
 
 @pytest.mark.parametrize(

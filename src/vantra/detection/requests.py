@@ -360,10 +360,9 @@ def build_payload(ledger: Ledger) -> bytes:
             for x in trains[index]
         ]
         senders -= suspects.keys()
-        if is_unscreened := bool(trains[index]) and not _is_screening_over(ledger, channel, senders):
-            unscreened_channels.append(index)
-        # The planner runs the trains of an unscreened channel only in a late sweep, after the first looks.
-        if trains[index] and not (is_unscreened and screening["is_first"].any()):
+        if trains[index]:
+            if not _is_screening_over(ledger, channel, senders):
+                unscreened_channels.append(index)
             requests.append(
                 np.array([_request_train(ledger, x) for x in trains[index]], demand.REQUEST_DTYPE)
             )

@@ -29,6 +29,7 @@ from vantra.planning.rounds.arrays import (
 )
 from vantra.planning.rounds.fleet import FleetArrays
 from vantra.planning.rounds.request import LoopConstraint, RoundRequest
+from vantra.protocol.verdicts import UNMAPPED_PRIORITY
 
 UNLIMITED_PULSES = 1 << 30
 MAX_CELLS = 1e6
@@ -72,6 +73,8 @@ class Requests(NamedTuple):
     is_carried: NDArray[np.bool_]  # An earlier sweep left the pair open, and it comes first.
     washout_cells: IntArray  # For which the sender and the receiver hold before the sender's first pulse.
     rule_ids: NDArray[np.uint8]
+    priorities: IntArray  # See `ReceiverDemand.pair_priorities`.
+    is_urgent: NDArray[np.bool_]  # It comes before all others, and waits for none.
 
     @property
     def probe_keys(self) -> IntArray:
@@ -120,6 +123,8 @@ class RoundDemand:
         self._fleet = fleet
         self.void_fraction = request.void_fraction
         self.hazard_per_cell = request.hazard_per_second * fleet.cell_seconds
+        # For which a lock can be busy until the deadline.
+        self.remaining_cells = max(LOCK_DUTY_FRACTION * request.remaining_seconds / fleet.cell_seconds, 1.0)
         self._read_constraints(request)
         self._read_payloads(request)
         # By sender, from 0 to 1: how much the sweep's duration matters more than its held time.
@@ -133,7 +138,7 @@ class RoundDemand:
     def mark_urgent_requests(self, requests: Requests) -> NDArray[np.bool_]:
         """Mark the requests that do not wait to be shared by more."""
         is_late = (self.lateness > MAX_WAITING_LATENESS)[requests.senders]
-        return np.asarray(requests.is_carried | is_late & (requests.cell_counts > 0))
+        return np.asarray(requests.is_urgent | requests.is_carried | is_late & (requests.cell_counts > 0))
 
     def restrict_holds(
         self, requests: Requests, is_restricted: NDArray[np.bool_], may_hold: NDArray[np.bool_]
@@ -180,9 +185,10 @@ class RoundDemand:
         cells = reduce_groups(np.maximum, keys, cells, np.zeros(2 * PROBE_KEY_COUNT * len(fleet.loop_ids)))
         senders, locks = gather_rows(fleet.locks, np.arange(len(fleet.loop_ids)))
         loads = np.bincount(locks, cells.reshape(-1, 2 * PROBE_KEY_COUNT).sum(axis=1)[senders])
-        available_cells = max(LOCK_DUTY_FRACTION * request.remaining_seconds / fleet.cell_seconds, 1.0)
         lateness = np.full(len(fleet.loop_ids), 1 - request.remaining_fraction / LATE_FRACTION)
-        return reduce_groups(np.maximum, senders, loads[locks] / available_cells - 1, lateness).clip(0, 1)
+        return reduce_groups(np.maximum, senders, loads[locks] / self.remaining_cells - 1, lateness).clip(
+            0, 1
+        )
 
     def _read_constraints(self, request: RoundRequest) -> None:
         fleet, default = self._fleet, LoopConstraint()
@@ -201,6 +207,7 @@ class RoundDemand:
         slack = np.minimum(request.hold_slack_seconds, MAX_HOLD_SLACK_FRACTION * fleet.max_hold_seconds)
         seconds = np.maximum(np.minimum(fleet.max_hold_seconds - slack, budgets) - margins, 0.0)
         self.cap_cells: IntArray = (seconds / fleet.cell_seconds + 1e-9).astype(np.int64) * is_available
+        self.budget_cells = np.array([c.remaining_budget_seconds for c in constraints]) / fleet.cell_seconds
         self.round_cells = min(int(self.cap_cells.max(initial=0)), MAX_ROUND_CELLS)
         self.pulse_limits = np.array(
             [
@@ -222,6 +229,7 @@ class RoundDemand:
         indexes, encoded_payloads, channel_parts, neighbor_parts, row_counts = [], [], [], [], []
         is_carried = np.zeros(len(fleet.senders.values), bool)  # By pair.
         self._washout_cells = np.zeros((len(fleet.senders.values), 2), np.int32)  # By pair: screening, train.
+        self._priorities = np.full(len(fleet.senders.values), UNMAPPED_PRIORITY, np.int32)  # By pair.
         self.is_unscreened = np.zeros(len(fleet.channel_loops), bool)  # By channel.
         for index, loop_id in enumerate(fleet.loop_ids):
             summary = request.demands.get(loop_id)
@@ -239,6 +247,10 @@ class RoundDemand:
                         cells = min(math.ceil(seconds / fleet.cell_seconds), MAX_CELLS)
                         key = fleet.senders.offsets[index] + sender, int(is_train)
                         self._washout_cells[key] = max(self._washout_cells[key], cells)
+                    if summary.pair_priorities:
+                        self._priorities[slice(*fleet.senders.offsets[index : index + 2])] = (
+                            summary.pair_priorities
+                        )
                     if summary.carried_senders and request.remaining_fraction > SHARED_DEADLINE_FRACTION:
                         is_carried[fleet.senders.offsets[index] + summary.carried_senders] = True
         loops = np.array(indexes, np.int64)
@@ -345,6 +357,8 @@ class RoundDemand:
             is_carried[pairs],
             washouts,
             rows["rule_id"].copy(),
+            self._priorities[pairs],
+            np.zeros(len(rows), bool),
         )
 
     def _compute_washout_limits(

@@ -27,7 +27,7 @@ TRAIN_SPLIT_RATIO = 1.8
 def _defer_washouts(demand: RoundDemand, requests: Requests, retest_limits: FloatArray) -> Requests:
     """A washout shortens all jobs of its sender, so it waits for its trains and for most of its retests."""
     is_train, senders, count = requests.cell_counts > 0, requests.senders, len(retest_limits)
-    may_wait = (requests.washout_cells > 0) & ~is_train & ~requests.is_first
+    may_wait = (requests.washout_cells > 0) & ~is_train & ~requests.is_first & ~requests.is_urgent
     is_deferred = np.bincount(senders, ~may_wait & ~is_train, count) > retest_limits
     is_deferred |= np.bincount(senders, is_train, count) > 0
     is_deferred &= demand.lateness <= MAX_WAITING_LATENESS
@@ -44,7 +44,7 @@ def select_due_requests(fleet: FleetArrays, demand: RoundDemand, requests: Reque
     required_counts = np.diff(demand.required_neighbors.offsets)[requests.channels[trains]]
     is_due = np.ones(len(requests.senders), bool)
     is_due[trains] = required_counts <= max_counts[requests.senders[trains]]
-    requests = requests.select_rows(is_due)
+    requests = requests.select_rows(is_due | requests.is_urgent)
 
     loop_count, is_screening = len(fleet.loop_ids), requests.cell_counts == 0
     has_many_retests = np.bincount(requests.senders, is_screening, loop_count) > limits

@@ -21,6 +21,7 @@ from vantra.planning.rounds.groups import group_requests, select_due_requests
 from vantra.planning.rounds.held_limit import mark_fitting_requests
 from vantra.planning.rounds.jobs import shape_jobs
 from vantra.planning.rounds.problem import build_problem
+from vantra.planning.rounds.rationing import ration_requests
 from vantra.planning.rounds.request import LoopConstraint, RoundRequest
 from vantra.planning.rounds.schedule import NO_HOLD, UNSCHEDULED
 from vantra.planning.rounds.search import search_schedule
@@ -48,7 +49,7 @@ class RoundPlanner:
         fleet, rng = self._fleet, np.random.default_rng(request.seed)
         fleet.set_held_limit(request.held_limit)
         demand = RoundDemand(fleet, request)
-        due_requests = select_due_requests(fleet, demand, demand.requests)
+        due_requests = select_due_requests(fleet, demand, ration_requests(fleet, demand, demand.requests))
         admitted_demand, requests = admit_requests(fleet, demand, due_requests, rng)
         plan = self._plan_requests(request, admitted_demand, requests, rng)
         if plan is None and requests is not demand.requests:

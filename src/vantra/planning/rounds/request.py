@@ -29,6 +29,7 @@ class LoopConstraint(msgspec.Struct, frozen=True):
     # Otherwise its neighbors are measured without it, and their `Hold.unavailable_loops` name it.
     is_awaited: bool = False
     guardrail_margins: GuardrailMargins = GuardrailMargins()
+    remaining_budget_seconds: float = math.inf  # For this hold and all later ones of the sweep.
 
 
 class RoundRequest(msgspec.Struct, frozen=True, kw_only=True):

@@ -80,7 +80,11 @@ def compute_urgencies(
         compute_lock_loads(fleet, jobs.senders, jobs.lengths) > MIN_CONTENDED_FRACTION * demand.round_cells
     )
     is_starved = is_contended & _mark_starved_jobs(fleet, demand, requests, request_jobs, jobs)
-    for is_preferred in (is_starved, is_carried):
+    for is_preferred in (
+        is_starved,
+        is_carried,
+        np.bincount(request_jobs, requests.is_urgent, job_count) > 0,
+    ):
         # No other job is then worth more of a lock's time.
         max_rate = ((costs + urgencies) / jobs.lengths.clip(min=1)).max()
         urgencies += max_rate * jobs.lengths * (is_preferred & (costs > 0))
