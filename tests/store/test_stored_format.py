@@ -74,8 +74,8 @@ def describe_layout():
             record_types += (value.record_type for value in values if isinstance(value, Codec))
     dtypes = TEST_DTYPE, LOOK_DTYPE, PULSE_DTYPE, EXPLORER_DTYPE
     dtypes += demand.REQUEST_DTYPE, demand.CHANNEL_DTYPE, demand.NEIGHBOR_DTYPE
-    # A table that was stored without the column `rule_id` gets it when it is read.
-    definitions = {x: [str([y for y in x.descr if y[0] != "rule_id"]), str(x.descr)] for x in dtypes}
+    # A table that was stored without the columns from `rule_id` on gets them when it is read.
+    definitions = {x: [str(x.descr[: [*x.names, "rule_id"].index("rule_id")]), str(x.descr)] for x in dtypes}
     for record_type in record_types:
         name = describe_type(msgspec.inspect.type_info(record_type), definitions)
         definitions[name] = [name]

@@ -30,7 +30,8 @@ def list_rule_ids(ledger: Ledger, index: int, tests: Table, is_coupled: NDArray[
     """
     channel, rule_ids = ledger.channels[index], []
     masked_tests = _list_masked_tests(ledger, index, set(tests["sender"].tolist()))
-    for sender, probe, error, score in tests[["sender", "probe", "error", "score"]].tolist():
+    rows = tests[["sender", "probe", "error", "score", "rule_id"]].tolist()
+    for sender, probe, error, score, rule_id in rows:
         neighbor = channel.model.neighbors.get(sender)
         if (channel.model.id, probe) in ledger.pairs[sender].remeasured_tests:
             rule_ids.append(RuleId.RELEASE)
@@ -47,5 +48,5 @@ def list_rule_ids(ledger: Ledger, index: int, tests: Table, is_coupled: NDArray[
         elif score > VISIBLE_SCORE:
             rule_ids.append(RuleId.VISIBLE_RESPONSE)
         else:
-            rule_ids.append(RuleId.MEAN)
+            rule_ids.append(RuleId(rule_id or RuleId.DELAY))  # Without one, a new lag policy has reopened it.
     return rule_ids

@@ -37,6 +37,9 @@ class RuleId(IntEnum):
 
 
 def append_rule_ids(data: bytes, dtype: np.dtype[Any]) -> NDArray[Any]:
-    """Return a table of `dtype` from `data`, which was stored without the last column, `rule_id`."""
-    rows = np.frombuffer(data, np.uint8).reshape(-1, dtype.itemsize - 1)
-    return np.pad(rows, ((0, 0), (0, 1))).ravel().view(dtype)
+    """Return a table of `dtype` from `data`, whose rows were stored without the columns from `rule_id` on."""
+    size = dtype.fields["rule_id"][1] if dtype.fields else 0
+    rows = np.frombuffer(data, np.uint8).reshape(-1, size)
+    table = np.zeros((len(rows), dtype.itemsize), np.uint8)
+    table[:, :size] = rows
+    return table.ravel().view(dtype)

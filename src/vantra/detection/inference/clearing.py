@@ -13,6 +13,7 @@ from vantra.detection.inference.measurement import Measurement
 from vantra.detection.signal.events import SIGNIFICANT_SCORE
 from vantra.detection.signal.responses import LagRange
 from vantra.experiment.lag import FloatArray
+from vantra.experiment.rule_ids import RuleId
 from vantra.protocol.verdicts import TimeSpan
 
 # The relative standard error of the size with which a response beyond the bound projects onto a member.
@@ -47,6 +48,7 @@ class Clearances(NamedTuple):
     first_deflection: FloatArray
     deficit: FloatArray
     delay: FloatArray
+    rule_id: NDArray[np.intp]
     required_windows: dict[int, tuple[TimeSpan, ...]]
 
 
@@ -144,11 +146,20 @@ def decide_tests(
     for test, assessment in recurrent.items():
         delays[test] = max(delays[test], assessment.delay)
     bounds = (np.clip(scores + margins, 1e-9, 1e30) * errors)[:, is_stated].max(axis=1)
+    causes = {
+        RuleId.RECURRENCE: np.isin(np.arange(len(cleared)), list(recurrent)),
+        RuleId.MEAN: (is_pending & is_bounded).any(axis=1),
+        RuleId.DELAY: (is_pending | is_unexplained).any(axis=1),
+        RuleId.VARIANCE: has_spread,
+        RuleId.RAW_READINGS: coincidences.scores > MAX_COINCIDENCE_SCORE,
+        RuleId.EVENT_RATE: is_coincident,
+    }
     return Clearances(
         cleared,
         np.where(is_cleared, np.minimum(bounds, sizes[:, 0]), bounds),
         first,
         deficits * (rules.min_effect / sizes[:, 0]) ** 2 * ~is_cleared,
         delays,
+        np.select(list(causes.values()), list(causes), RuleId.MEAN) * ~is_cleared,
         {test: x.required_windows for test, x in absent.items() if x.required_windows},
     )
