@@ -16,6 +16,7 @@ from vantra.api.credentials import Principal, Role
 from vantra.api.errors import API_VERSION_HEADER, ApiError, ErrorBody
 from vantra.api.openapi import build_openapi_document
 from vantra.api.peer_client import PEER_PATH
+from vantra.api.readiness import build_not_ready_error
 from vantra.api.routes import credentials, diagnoses, export, fleet, maps, monitoring, peers, safety, sweeps
 from vantra.api.routing import (
     AUTHORIZE_CHANGE,
@@ -30,7 +31,7 @@ from vantra.api.routing import (
 from vantra.api.stalled_exports import abort_if_stalled
 from vantra.api.static_files import add_static_routes
 from vantra.protocol.sweeps import ConflictError
-from vantra.store.interface import CompactedError, StoreError, StoreFullError
+from vantra.store.interface import CompactedError, StoreAccessError, StoreError, StoreFullError
 
 logger = logging.getLogger(__name__)
 
@@ -175,7 +176,7 @@ def _authorize_request(services: Services, route: Route, principal: Principal) -
             services.peer_revocations.check_revocation(principal)
         return
     if not (services.is_ready if route.requires_time else services.is_readable):
-        raise ApiError(503, "not_ready", "the node is starting or has no quorum")
+        raise build_not_ready_error(services)
 
 
 async def _authorize_change(services: Services, route: Route, request: web.Request) -> None:
@@ -185,7 +186,7 @@ async def _authorize_change(services: Services, route: Route, request: web.Reque
         try:
             await services.access.check_revocation(principal)
         except StoreError as error:
-            raise ApiError(503, "not_ready", f"the node has no quorum: {error}") from error
+            raise build_not_ready_error(services, f"the node has no quorum: {error}") from error
         # After a pause of this node, the client may long since have repeated the change on another.
         if has_client_left(request):
             raise ApiError(503, "not_ready", "the client has closed the connection, so nothing is changed")
@@ -205,6 +206,8 @@ def _convert_error(error: Exception, *, has_cursor: bool) -> ApiError:
             return ApiError(410, "snapshot_expired", "the snapshot has expired; restart from the first page")
         case StoreFullError():
             return ApiError(507, "store_full", f"the store is full: {error}")
+        case StoreAccessError():
+            return ApiError(503, "unavailable", str(error))
         case StoreError() | TimeoutError():
             return ApiError(503, "unavailable", f"the node has no quorum: {error}")
         case msgspec.MsgspecError() | LinAlgError():  # These are `ValueError`s, but not about the request.

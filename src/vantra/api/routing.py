@@ -47,6 +47,7 @@ class Services:
     stop_forwarder: StopForwarder
     keepalives: KeepaliveSender
     probe_member: MemberProbe | None
+    get_access_error: Callable[[], Exception | None]  # Why etcd refuses this node, if it does.
     loop_limits: dict[str, LoopLimits] = field(default_factory=lambda: defaultdict(LoopLimits), kw_only=True)
     admission: ReadAdmission = field(default_factory=ReadAdmission, kw_only=True)
     pauses: PauseMonitor = field(kw_only=True)

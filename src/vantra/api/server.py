@@ -72,7 +72,10 @@ _BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 
 @asynccontextmanager
 async def open_worker(
-    settings: ServerSettings, store: Store, probe_member: MemberProbe | None = None
+    settings: ServerSettings,
+    store: Store,
+    probe_member: MemberProbe | None = None,
+    get_access_error: Callable[[], Exception | None] = lambda: None,
 ) -> AsyncIterator[Services]:
     """Serve `store` on the settings' address until the block exits. It does not wait for a quorum."""
     node_credential = issue_credential(settings.signing_key, Role.NODE, settings.node_name)
@@ -82,7 +85,7 @@ async def open_worker(
     item_store = ItemStore(Path(settings.state_directory, ITEM_STORE_FILE), synchronizes=not peer_urls)
     undo_log = UndoLog(Path(settings.state_directory, UNDO_LOG_FILE))
     services = _create_services(
-        settings, store, probe_member, node_credential, peer_client, item_store, undo_log
+        settings, store, probe_member, get_access_error, node_credential, peer_client, item_store, undo_log
     )
     runner = web.AppRunner(
         create_application(services),
@@ -147,6 +150,7 @@ def _create_services(
     settings: ServerSettings,
     store: Store,
     probe_member: MemberProbe | None,
+    get_access_error: Callable[[], Exception | None],
     node_credential: str,
     peer_client: PeerClient,
     item_store: ItemStore,
@@ -182,6 +186,7 @@ def _create_services(
         StopForwarder(settings.peer_urls, node_credential, settings.ca_file),
         KeepaliveSender(),
         probe_member,
+        get_access_error,
         pauses=PauseMonitor(coordinator.service_clock),
     )
 
@@ -238,6 +243,7 @@ async def _run_worker(settings: ServerSettings) -> None:
             settings,
             GatedStore(store, Path(settings.store_marker_file)) if settings.store_marker_file else store,
             store.probe_preferred_member if settings.has_etcd_member else None,
+            store.get_access_error,
         ):
             await should_exit.wait()
             event_loop.remove_reader(sys.stdin)

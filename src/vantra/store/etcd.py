@@ -32,6 +32,7 @@ from vantra.store.interface import (
     FutureRevisionError,
     Page,
     Put,
+    StoreAccessError,
     StoreUnavailableError,
 )
 from vantra.store.limits import validate_transaction
@@ -133,6 +134,10 @@ class EtcdStore:
         self._gateway, _ = self._pools[TrafficClass.DEFAULT, True]  # For watches.
         probe_gateway, _ = self._pools[TrafficClass.CONTROL, True]
         self._selector = EndpointSelector(probe_gateway, endpoints, self._namespace, on_other_cluster)
+
+    def get_access_error(self) -> StoreAccessError | None:
+        """Return the error that a request would raise if etcd refuses access, without a request."""
+        return self._selector.get_access_error()
 
     async def probe_preferred_member(self) -> None:
         """Raise `StoreError` unless `endpoints[0]` is a voter that has caught up with a quorum."""

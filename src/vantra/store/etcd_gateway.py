@@ -1,8 +1,10 @@
 """Single requests to etcd's JSON gateway, with typed errors."""
 
 import asyncio
+import re
 import ssl
 from collections.abc import AsyncIterator
+from http import HTTPStatus
 from typing import TypeVar
 
 import aiohttp
@@ -12,6 +14,7 @@ from vantra.store.etcd_connector import PacedConnector
 from vantra.store.interface import (
     CompactedError,
     FutureRevisionError,
+    StoreAccessError,
     StoreError,
     StoreFullError,
     StoreUnavailableError,
@@ -27,6 +30,10 @@ Reply = TypeVar("Reply")
 
 class NotProposedError(StoreUnavailableError):
     """The request did not reach the Raft log, so it is safe to repeat."""
+
+
+class AccessDeniedError(NotProposedError, StoreAccessError):
+    """One member has refused access. Another may still grant it."""
 
 
 class ReplyHeader(msgspec.Struct):
@@ -47,6 +54,21 @@ _ERROR_TYPES: dict[str, type[StoreError]] = {
     "etcdserver: no leader": NotProposedError,
     "etcdserver: too many requests": NotProposedError,
 }
+
+# etcd's answers, with status 400, if `auth enable` or `--client-cert-auth` rejects a gateway request.
+_ACCESS_ERRORS = {
+    "user name is empty": "it has user authentication enabled, and Vantra uses only a client certificate",
+    "CommonName of client": "with user authentication, it refuses a client certificate with a common name",
+}
+
+
+def _find_tls_error(error: BaseException | None) -> ssl.SSLError | None:
+    """Return the cause of `error` if it is a certificate that either side has refused."""
+    while error and not isinstance(error, ssl.SSLError):
+        error = error.__cause__
+    if isinstance(error, ssl.SSLError) and re.search("CERTIFICATE|UNKNOWN_CA", str(error)):
+        return error
+    return None
 
 
 def decode_reply(data: bytes, reply_type: type[Reply]) -> Reply:
@@ -86,15 +108,21 @@ class EtcdGateway:
                 body = await response.read()
             if response.status == 200:
                 return decode_reply(body, reply_type)
-        except aiohttp.ClientConnectorError as error:
-            raise NotProposedError(f"etcd at {endpoint} is unreachable: {error}") from error
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+            if tls_error := _find_tls_error(error):
+                raise AccessDeniedError(f"TLS with etcd at {endpoint} failed: {tls_error}") from error
+            if isinstance(error, aiohttp.ClientConnectorError):
+                raise NotProposedError(f"etcd at {endpoint} is unreachable: {error}") from error
             raise StoreUnavailableError(f"etcd at {endpoint} did not answer {method}: {error!r}") from error
         message = body.decode(errors="replace").strip()
         for text, error_type in _ERROR_TYPES.items():
             if text in message:
                 raise error_type(f"etcd at {endpoint} refused {method}: {text}")
-        raise StoreUnavailableError(
+        for text, reason in _ACCESS_ERRORS.items():
+            if text in message:
+                raise AccessDeniedError(f"etcd at {endpoint} refused {method}: {reason}")
+        is_denied = response.status in (HTTPStatus.UNAUTHORIZED, HTTPStatus.FORBIDDEN)
+        raise (AccessDeniedError if is_denied else StoreUnavailableError)(
             f"etcd at {endpoint} refused {method} with status {response.status}: {message}"
         )
 

@@ -1,18 +1,21 @@
 """Select an etcd member that has a quorum, preferring the first endpoint."""
 
 import asyncio
+import logging
 from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import asynccontextmanager, suppress
 
 from vantra.store.etcd_gateway import EtcdGateway, HeaderReply, ReplyHeader
 from vantra.store.etcd_routing import RequestRouter
-from vantra.store.interface import StoreError, StoreUnavailableError
+from vantra.store.interface import StoreAccessError, StoreError, StoreUnavailableError
 
 PROBE_INTERVAL_SECONDS = 0.5
 PROBE_TIMEOUT_SECONDS = 1.5
 RETRY_SECONDS = 0.1
 # A new leader applies at once what its predecessor replicated. A write that takes longer was probably lost.
 WRITE_GRACE_SECONDS = 0.25
+
+logger = logging.getLogger(__name__)
 
 
 class RequestAbortedError(StoreUnavailableError):
@@ -54,6 +57,7 @@ class EndpointSelector:
         self._has_selection = asyncio.Event()
         self._needs_selection = asyncio.Event()
         self._errors: dict[str, str] = {}
+        self._denials: dict[str, str] = {}  # By endpoint, until it answers.
         self._monitors: list[asyncio.Task[None]] = []
 
     async def get_endpoint(self, deadline: float) -> str:
@@ -65,9 +69,17 @@ class EndpointSelector:
                 async with asyncio.timeout_at(deadline):
                     await self._has_selection.wait()
             except TimeoutError:
+                if access_error := self.get_access_error():
+                    raise access_error from None
                 details = "; ".join(self._errors.values())
                 raise StoreUnavailableError(f"no etcd member has a quorum: {details}") from None
         return self._selected
+
+    def get_access_error(self) -> StoreAccessError | None:
+        """Return an error if no member is selected, and one refuses access."""
+        if self._selected or not self._denials:
+            return None
+        return StoreAccessError(f"authentication with etcd failed: {'; '.join(self._denials.values())}")
 
     async def probe_first_endpoint(self) -> None:
         await probe_member(self._gateway, self._endpoints[0], self._probe_key)
@@ -93,6 +105,10 @@ class EndpointSelector:
 
     def report_failure(self, endpoint: str, error: Exception) -> None:
         self._errors[endpoint] = str(error)
+        if isinstance(error, StoreAccessError):
+            if endpoint not in self._denials:
+                logger.error("Authentication with etcd failed: %s", error)
+            self._denials[endpoint] = str(error)
         self.router.report_failure(endpoint)
         if endpoint == self._selected:
             self._set_endpoint(None)
@@ -108,6 +124,7 @@ class EndpointSelector:
                 f"etcd at {endpoint} answered at revision {header.revision}, "
                 f"below revision {minimum_revision}, which was already seen"
             )
+        self._denials.pop(endpoint, None)
         self.highest_revision = max(self.highest_revision, header.revision)
         if header.raft_term > self._raft_term:
             while self._raft_term and self._write_timeouts:
@@ -129,6 +146,7 @@ class EndpointSelector:
             self._has_selection.clear()
             self._needs_selection.set()
         else:
+            self._denials.clear()  # The other members are no longer probed.
             self._has_selection.set()
             self._needs_selection.clear()
         for callback in list(self.change_callbacks):

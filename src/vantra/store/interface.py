@@ -17,6 +17,10 @@ class StoreUnavailableError(StoreError):
     """No quorum answered in time. The outcome of a write is unknown, and it may still commit."""
 
 
+class StoreAccessError(StoreUnavailableError):
+    """Authentication or authorization failed, which says nothing about the quorum."""
+
+
 class StoreFullError(StoreError):
     """The quota or the disk is exhausted. The write may have been applied, but will not be later."""
 

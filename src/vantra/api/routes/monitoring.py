@@ -87,6 +87,8 @@ async def check_readiness(context: RequestContext) -> Health:
     """Succeed after a linearizable read, if the node's etcd member and evidence have caught up."""
     if not context.services.is_ready:
         message = "the node is starting or has no quorum, or it waits until every node is upgraded"
+        if context.services.get_access_error():  # This route is public, so it names no endpoint.
+            message = "authentication with etcd failed; the node's log has the reason"
         raise ApiError(503, "not_ready", message)
     await asyncio.wait_for(context.services.store.get("ready"), _STORE_TIMEOUT_SECONDS)
     if probe_member := context.services.probe_member:

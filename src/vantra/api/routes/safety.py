@@ -7,8 +7,7 @@ from typing import Annotated
 import msgspec
 
 from vantra.api.credentials import Role
-from vantra.api.errors import ApiError
-from vantra.api.readiness import is_ready_or_full, require_ready_or_full
+from vantra.api.readiness import build_not_ready_error, is_ready_or_full, require_ready_or_full
 from vantra.api.routing import OPERATORS, READERS, RequestContext, RouteTable
 from vantra.api.schemas import (
     Acknowledgment,
@@ -135,7 +134,9 @@ async def list_stops(context: RequestContext) -> list[StopView]:
     except StoreError:
         statuses, is_complete = context.coordinator.stops.list_local_statuses(), False
     if not (statuses or is_complete):
-        raise ApiError(503, "not_ready", "the node knows no emergency stop, but it has no quorum")
+        raise build_not_ready_error(
+            context.services, "the node knows no emergency stop, but it has no quorum"
+        )
     return [_build_view(context, status) for status in statuses]
 
 
