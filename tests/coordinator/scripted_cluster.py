@@ -54,6 +54,8 @@ class StoreLink:
         self.connected = asyncio.Event()
         self.connected.set()
         self.is_full = False
+        self.latency_range = (0.001, 0.01)  # Of a request, in seconds.
+        self.reaches_peers = True
         self.watch_delays = {}  # By prefix.
         self.timed_out_prefix = None  # The next write below it times out, and is kept in `timed_out_write`.
         self.timed_out_write = None
@@ -68,7 +70,7 @@ class StoreLink:
 
     async def transmit_request(self, keys):
         self.requests.append(keys)
-        await asyncio.sleep(self.rng.uniform(0.001, 0.01))
+        await asyncio.sleep(self.rng.uniform(*self.latency_range))
         if not self.connected.is_set():
             await asyncio.sleep(1)
             raise StoreUnavailableError("the link is cut")
@@ -101,7 +103,8 @@ class PeerLink:
         cluster, index = self.cluster, int(node_name.removeprefix("node-"))
         await asyncio.sleep(0.001)
         if index not in cluster.nodes or not all(
-            cluster.links[x].connected.is_set() for x in (self.index, index)
+            cluster.links[x].connected.is_set() and cluster.links[x].reaches_peers
+            for x in (self.index, index)
         ):
             raise StoreUnavailableError("the node is unreachable")
         node = cluster.nodes[index]

@@ -25,6 +25,7 @@ from vantra.coordinator.maps.undo_recorder import UndoRecorder
 from vantra.coordinator.membership.election import CoordinatorRole, Election, Leadership
 from vantra.coordinator.membership.loop_faults import LoopFaults
 from vantra.coordinator.membership.presence import Presence
+from vantra.coordinator.membership.quorum import QuorumMonitor
 from vantra.coordinator.membership.service_clock import ServiceClock
 from vantra.coordinator.membership.wall_clock_vote import WallClockVote
 from vantra.coordinator.plans import Plans
@@ -32,6 +33,7 @@ from vantra.coordinator.replication.members import Members
 from vantra.coordinator.replication.peers import Peers, PeerTransport, SingleNodeTransport
 from vantra.coordinator.replication.reconciliation import Reconciler
 from vantra.coordinator.replication.replicas import Replicas
+from vantra.coordinator.replication.store_latencies import StoreLatencies
 from vantra.coordinator.retention import prune_periodically
 from vantra.coordinator.round_feed import RoundFeed
 from vantra.coordinator.safety.amplitudes import Amplitudes, ReducedAmplitude
@@ -109,8 +111,10 @@ class Coordinator:
         incarnation = f"{quote(node_id, safe='')}@{rng.getrandbits(48):012x}"
         self.peers = peers = Peers(peer_transport or SingleNodeTransport(node_id), timing)
         wall_clock_vote = wall_clock_vote or WallClockVote(peers.node_name)
+        quorum = QuorumMonitor(incarnation, timing)
+        self._store_latencies = StoreLatencies(quorum, peers)
         self.election = Election(
-            incarnation, control_store, service_clock, rng, timing, role, wall_clock_vote
+            incarnation, control_store, quorum, service_clock, rng, timing, role, wall_clock_vote
         )
         self.audit = AuditLog(store, service_clock, rng)
         self.fleets = FleetRegistry(store, self.audit, run_blocking)
@@ -324,6 +328,7 @@ class Coordinator:
                     self._observations,
                     self._members,
                     self._replicas,
+                    self._store_latencies,
                 ):
                     group.create_task(service.run())
                 for job in (
@@ -385,7 +390,7 @@ class Coordinator:
         self._guardrails.set_topology(topology)
         if self._guardrails.is_guarded(topology.senders_by_resource):
             self.amplitudes.start_mirror()
-        self.election.quorum_timeout_factor = 1 + min(len(topology.loops) / DOUBLED_TIMEOUT_LOOP_COUNT, 1)
+        self.election.quorum.timeout_factor = 1 + min(len(topology.loops) / DOUBLED_TIMEOUT_LOOP_COUNT, 1)
 
     def _update_readiness(self) -> None:
         if self.is_readable and self.service_clock.is_synchronized and self.election.epoch:

@@ -2,13 +2,13 @@
 
 Every node writes a heartbeat, and the leader adds a `TimeRecord` to its own. Failures are measured
 in the observer's successful heartbeats, so neither its own pause nor a store outage looks like the
-failure of another node. A follower takes over by compare-and-swap on the last record that it saw.
+failure of another node. Overlapping attempts on a slow store count as one heartbeat.
+A follower takes over by compare-and-swap on the last record that it saw.
 Leadership is never assumed from a clock: each write of a leader carries `Leadership.fence`.
 """
 
 import asyncio
 import logging
-import math
 import random
 from collections.abc import Callable, Coroutine, Mapping
 from enum import StrEnum
@@ -16,13 +16,14 @@ from typing import Any
 
 import msgspec
 
+from vantra.coordinator.membership.quorum import QuorumMonitor
 from vantra.coordinator.membership.service_clock import ServiceClock, TimeRecord
 from vantra.coordinator.membership.wall_clock_vote import WallClockVote
 from vantra.coordinator.tasks import Observable
 from vantra.coordinator.timing import CoordinatorTiming
 from vantra.leasing.tokens import Epoch, create_epoch
 from vantra.store.codec import Codec, Record, SkipCorruptRecord
-from vantra.store.interface import Compare, Delete, Put, Store, StoreError, StoreFullError
+from vantra.store.interface import Compare, Delete, Put, Store, StoreError
 from vantra.store.mirror import Mirror, decode_optional
 
 logger = logging.getLogger(__name__)
@@ -36,9 +37,6 @@ NODE_PREFIX = "cluster/nodes/"
 PRESENCE_PREFIX = "presence/"  # A node's keys below it are deleted when it fails.
 MAX_REMOVALS_PER_HEARTBEAT = 32
 MAX_WALL_CLOCK_SKEW_SECONDS = 60.0
-# Shares of the quorum timeout. A write sent to a failed etcd leader blocks, so several attempts must fit.
-FIRST_TIMEOUT_SHARE = 0.42
-RETRY_TIMEOUT_SHARE = 0.2
 
 
 class CoordinatorRole(StrEnum):
@@ -80,6 +78,7 @@ class Election(Observable[[]]):
         self,
         node: str,
         store: Store,
+        quorum: QuorumMonitor,
         clock: ServiceClock,
         rng: random.Random,
         timing: CoordinatorTiming,
@@ -92,9 +91,7 @@ class Election(Observable[[]]):
         self.epoch: Epoch | None = None
         self.record: TimeRecord | None = None
         self.leadership: Leadership | None = None
-        self.has_quorum = False
-        self.is_store_full = False
-        self.quorum_timeout_factor = 1.0
+        self.quorum = quorum
         self._store = store
         self._clock = clock
         self._rng = rng
@@ -102,10 +99,10 @@ class Election(Observable[[]]):
         self._role = role
         self._wall_clock_vote = wall_clock_vote or WallClockVote()
         self._state = Mirror(store, STATE_PREFIX, bytes, self._apply_state)
-        self._sequence = 0
+        self._sequence = 1
+        self._counted_sequence = 0  # That of this node's last heartbeat that counted against the others.
+        self._tasks = asyncio.TaskGroup()
         self._is_wall_clock_skewed = False
-        self._answered_at = -math.inf
-        self._failure_count = 0
         self._silent_heartbeat_count = 0
         self._leadership_changed = asyncio.Event()
         self._node_joined = asyncio.Event()
@@ -113,11 +110,20 @@ class Election(Observable[[]]):
         self._missed_counts: dict[str, int] = {}
         self._heartbeats: dict[str, Heartbeat] = {}  # By node, during a term.
         self._corrupt_nodes: set[str] = set()  # Those whose last heartbeat is corrupt.
+        quorum.add_listener(self._notify_listeners)
+
+    @property
+    def has_quorum(self) -> bool:
+        return self.quorum.has_quorum
+
+    @property
+    def is_store_full(self) -> bool:
+        return self.quorum.is_store_full
 
     @property
     def can_publish(self) -> bool:
-        """Whether presence and alarms travel between the workers. A full store answers, but carries none."""
-        return self.has_quorum and not self.is_store_full
+        """Whether presence and alarms travel between the workers in time. A full store carries none."""
+        return self.quorum.is_responsive and not self.is_store_full
 
     @property
     def heartbeats(self) -> Mapping[str, Heartbeat]:
@@ -141,7 +147,7 @@ class Election(Observable[[]]):
 
     async def run(self, lead: Callable[[Leadership], Coroutine[Any, Any, None]]) -> None:
         """Take part in elections. `lead` runs during each term and is cancelled at its end."""
-        async with asyncio.TaskGroup() as group:
+        async with self._tasks as group:
             group.create_task(self._state.run())
             group.create_task(self._send_heartbeats())
             while True:
@@ -173,7 +179,6 @@ class Election(Observable[[]]):
         await self._state.wait_until_loaded()
         while True:
             self._check_wall_clock()
-            self._sequence += 1
             retry_at = event_loop.time() + self._timing.retry_seconds
             # A node that knows the service time goes first, so that the timeline continues.
             limit = self._timing.failure_heartbeat_count + (0 if self._clock.is_synchronized else 2)
@@ -185,10 +190,10 @@ class Election(Observable[[]]):
                 await self._publish_time([self.build_heartbeat(), *self._list_removals()])
             elif is_vacant and self._role is not CoordinatorRole.SERVER:
                 await self._claim_leadership()
-            elif await self._commit([], [self.build_heartbeat()]):
-                self._silent_heartbeat_count += 1
+            else:
+                await self._commit([], [self.build_heartbeat()], is_counted=True)
             await asyncio.sleep(
-                retry_at - event_loop.time() if self._failure_count else self._timing.heartbeat_seconds
+                retry_at - event_loop.time() if self.quorum.failure_count else self._timing.heartbeat_seconds
             )
 
     async def _read_unix_time(self) -> float | None:
@@ -260,33 +265,19 @@ class Election(Observable[[]]):
             for operation in (Delete(NODE_PREFIX + node), Delete(f"{PRESENCE_PREFIX}{node}/", is_prefix=True))
         ]
 
-    async def _commit(self, compares: list[Compare], operations: list[Put | Delete]) -> bool:
-        timing, event_loop = self._timing, asyncio.get_running_loop()
-        revision, is_answered, is_store_full, timeout_seconds = None, True, False, None
-        quorum_seconds = self.quorum_timeout_factor * timing.quorum_timeout_seconds
-        if self.has_quorum:
-            timeout_seconds = quorum_seconds * (
-                RETRY_TIMEOUT_SHARE if self._failure_count else FIRST_TIMEOUT_SHARE
-            )
-        try:
-            async with asyncio.timeout(timeout_seconds):
-                revision = await self._store.commit(compares, operations)
-        except StoreFullError:
-            is_store_full = True
-        except (StoreError, TimeoutError):
-            is_answered = False
-        self._failure_count = 0 if is_answered else self._failure_count + 1
-        if is_answered:
-            self._answered_at = event_loop.time()
-        # One failure proves nothing: a pause of this process also makes a request time out.
-        is_recent = event_loop.time() - self._answered_at < quorum_seconds
-        has_quorum = is_recent or (self.has_quorum and self._failure_count < 2)
-        if (has_quorum, is_store_full) != (self.has_quorum, self.is_store_full):
-            self.has_quorum, self.is_store_full = has_quorum, is_store_full
-            level = logging.INFO if has_quorum and not is_store_full else logging.WARNING
-            logger.log(level, "Node %s: has_quorum=%s is_store_full=%s", self.node, has_quorum, is_store_full)
-            self._notify_listeners()
-        return revision is not None
+    async def _commit(
+        self, compares: list[Compare], operations: list[Put | Delete], *, is_counted: bool = False
+    ) -> None:
+        """With `is_counted`, a success counts toward the failure of the leader."""
+        sequence, has_heartbeat = self._sequence, operations[0].key == NODE_PREFIX + self.node
+
+        async def send_request() -> None:
+            revision = await self.quorum.track_request(self._store.commit(compares, operations))
+            if revision is not None and has_heartbeat and sequence == self._sequence:
+                self._sequence += 1
+                self._silent_heartbeat_count += is_counted
+
+        await self.quorum.wait_for_request(self._tasks.create_task(send_request()))
 
     def _apply_state(self, name: str, _old_value: bytes | None, value: bytes | None) -> None:
         previous = (self.epoch, self._clock.timeline, self._clock.is_synchronized)
@@ -314,7 +305,8 @@ class Election(Observable[[]]):
             self._receipts.pop(node, None)
             self._missed_counts.pop(node, None)
             return
-        if node == self.node and old and old.sequence != new.sequence:
+        if node == self.node and old and new.sequence > max(old.sequence, self._counted_sequence):
+            self._counted_sequence = new.sequence
             self._missed_counts = {other: count + 1 for other, count in self._missed_counts.items()}
         self._receipts[node] = (new.local_time, self._clock.get_time())
         self._missed_counts[node] = 0

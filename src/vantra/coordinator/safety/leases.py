@@ -392,7 +392,7 @@ class Leases(Observable[[str]]):
             return VoidReason.AGENT_RESTARTED
         # A grant on a full store fails by itself. Otherwise the space has returned, and alarms travel again.
         needs_writes = is_granted and self._guardrails.has_remote_guardrail(loop.resources)
-        can_get_alarms = self._election.can_publish if needs_writes else self._election.has_quorum
+        can_get_alarms = self._election.can_publish if needs_writes else self._election.quorum.is_responsive
         if not can_get_alarms and self._guardrails.is_guarded(loop.resources):
             return VoidReason.GUARDRAIL_STALE
         experiment = index.experiments[lease.experiment_id]
@@ -445,7 +445,7 @@ class Leases(Observable[[str]]):
     def _compute_all_clear(self, lease: Lease) -> float | None:
         """Return when a push needs its next reply. None without a guardrail, or if the lease is as short."""
         topology = self._plans.fleets.topology
-        timeout_seconds = self._timing.quorum_timeout_seconds * self._election.quorum_timeout_factor
+        timeout_seconds = self._election.quorum.timeout_seconds
         seconds = max(
             topology.settings.trial_seconds, ALL_CLEAR_QUORUM_TIMEOUTS * timeout_seconds * self._clock.speed
         )

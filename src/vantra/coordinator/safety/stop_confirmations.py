@@ -140,7 +140,7 @@ class StopConfirmations:
                 self._unsaved_names.setdefault(stop_id, {}).update(unsaved)
 
     def record_confirmation(self, stop_id: str, loop_id: str, incarnation: str) -> None:
-        for name in (loop_id, f"{loop_id}/{compute_process_id(incarnation)}"):
+        for name in (loop_id, f"{loop_id}:{compute_process_id(incarnation)}"):
             self._names.setdefault(stop_id, set()).add(name)
             self._unsaved_names.setdefault(stop_id, {})[name] = None
         self._has_unsaved_names.set()
@@ -176,6 +176,6 @@ class StopConfirmations:
         return {
             name
             for name in names
-            if all(f"{name}/{x}" in names for x in list_process_ids(name))
+            if all(f"{name}:{x}" in names for x in list_process_ids(name))
             and not self._quarantines.list_sender_leases(name)
         }

@@ -132,7 +132,7 @@ class StopRepository:
             if entry.value:
                 names.update(decode_optional(entry, NAMES_CODEC.decode) or ())
             else:
-                names.add(entry.key.removeprefix(prefix))
+                names.add(entry.key.removeprefix(prefix).replace("/", ":"))
         return names
 
     async def read_cleared_flags(self, stop_ids: Sequence[str]) -> list[bool]:

@@ -1,0 +1,118 @@
+"""Decides from the latencies of a worker's heartbeats what it may serve.
+
+The store is responsive while it answers them in time. Only then do alarms travel fast enough for a guarded
+push. A worker whose store is not responsive sends its agents to other nodes, unless the store is as slow for
+those. Then a move would gain nothing, and the handshakes would add to the load.
+"""
+
+import asyncio
+import itertools
+import logging
+import math
+from collections import deque
+from collections.abc import Awaitable
+
+from vantra.coordinator.tasks import Observable
+from vantra.coordinator.timing import CoordinatorTiming
+from vantra.store.interface import StoreError, StoreFullError
+
+logger = logging.getLogger(__name__)
+
+# Shares of the quorum timeout. A write sent to a failed etcd leader blocks, so several attempts must fit.
+FIRST_TIMEOUT_SHARE = 0.42
+RETRY_TIMEOUT_SHARE = 0.2
+# While the store is slow for all nodes, and no request fails, a worker waits for this many quorum timeouts.
+# A write takes up to 7 flushes, so this covers the first answer after a flush has slowed to a second.
+SLOW_TIMEOUT_FACTOR = 3
+LATENCY_SAMPLE_COUNT = 5  # The node of etcd's leader has a few fast answers even on slow disks.
+FASTER_PEER_RATIO = 2  # A responsive peer takes over the agents if its latency is lower by this factor.
+
+
+class QuorumMonitor(Observable[[]]):
+    """Listeners are called when `has_quorum`, `is_responsive` or `is_store_full` changes."""
+
+    def __init__(self, node: str, timing: CoordinatorTiming) -> None:
+        super().__init__()
+        self.has_quorum = False
+        self.is_responsive = False
+        self.is_store_full = False
+        self.timeout_factor = 1.0
+        self.failure_count = 0  # The attempts that have failed or timed out since the last timely answer.
+        self._node = node
+        self._timing = timing
+        self._request_ids = itertools.count()
+        self._pending_times: dict[int, float] = {}  # By request id. All times are event-loop times.
+        self._latencies: deque[float] = deque(maxlen=LATENCY_SAMPLE_COUNT)
+        self._answered_at = self._timely_at = self._failed_at = -math.inf
+        self._shared_at = -math.inf  # When the peers last confirmed that they are no faster.
+        self._has_late_request = asyncio.Event()
+
+    @property
+    def timeout_seconds(self) -> float:
+        return self.timeout_factor * self._timing.quorum_timeout_seconds
+
+    async def wait_for_late_request(self) -> None:
+        await self._has_late_request.wait()
+        self._has_late_request.clear()
+
+    async def track_request(self, request: Awaitable[int | None]) -> int | None:
+        """Return the result of the commit `request`, or None if it fails."""
+        get_time, request_id = asyncio.get_running_loop().time, next(self._request_ids)
+        revision, is_store_full, self._pending_times[request_id] = None, False, get_time()
+        try:
+            revision = await request
+        except StoreFullError:
+            is_store_full = True
+        except StoreError:
+            self._failed_at = get_time()
+            return None
+        finally:
+            latency = get_time() - self._pending_times.pop(request_id)
+        self._answered_at = get_time()
+        self._latencies.append(latency)
+        if latency <= FIRST_TIMEOUT_SHARE * self.timeout_seconds:
+            self._timely_at, self.failure_count = self._answered_at, 0
+        self._update_state(is_store_full)
+        return revision
+
+    async def wait_for_request(self, request: asyncio.Task[object]) -> None:
+        """Wait until the next attempt is due. `request` continues, so that a slow store can answer it."""
+        started_at = asyncio.get_running_loop().time()
+        share = RETRY_TIMEOUT_SHARE if self.failure_count else FIRST_TIMEOUT_SHARE
+        await asyncio.wait([request], timeout=share * self.timeout_seconds)
+        if self._timely_at < started_at:
+            self.failure_count += 1
+            if not request.done():
+                self._has_late_request.set()
+            self._update_state(self.is_store_full and self._failed_at < self._answered_at)
+
+    def compute_latency(self) -> float:
+        """Return the largest recent latency, counting unanswered requests; infinite after a failure."""
+        if self._failed_at >= self._answered_at:
+            return math.inf
+        now = asyncio.get_running_loop().time()
+        return max(*self._latencies, now - min(self._pending_times.values(), default=now))
+
+    def record_peer_latencies(self, latencies: list[float], live_node_count: int) -> None:
+        """`latencies` has `compute_latency` of each other node that has answered."""
+        limit = min(FIRST_TIMEOUT_SHARE * self.timeout_seconds, self.compute_latency() / FASTER_PEER_RATIO)
+        if any(latency <= limit for latency in latencies):
+            self._shared_at = -math.inf
+        elif 2 * (len(latencies) + 1) > live_node_count:  # A silent majority may be faster.
+            self._shared_at = asyncio.get_running_loop().time()
+
+    def _update_state(self, is_store_full: bool) -> None:
+        now, seconds = asyncio.get_running_loop().time(), self.timeout_seconds
+        # One failure proves nothing: a pause of this process also makes a request time out.
+        is_unproven = self.failure_count < 2
+        is_responsive = now - self._timely_at < seconds or (self.is_responsive and is_unproven)
+        slow_seconds = seconds * (1 if self._failed_at > self._answered_at else SLOW_TIMEOUT_FACTOR)
+        has_quorum = is_responsive or (
+            now - self._shared_at < seconds and now - self._answered_at < slow_seconds
+        )
+        state = has_quorum, is_responsive, is_store_full
+        if state != (self.has_quorum, self.is_responsive, self.is_store_full):
+            self.has_quorum, self.is_responsive, self.is_store_full = state
+            level = logging.INFO if is_responsive and not is_store_full else logging.WARNING
+            logger.log(level, "Node %s: has_quorum=%s is_responsive=%s is_store_full=%s", self._node, *state)
+            self._notify_listeners()
