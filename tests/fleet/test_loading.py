@@ -112,7 +112,10 @@ def test_error_names_location_field_and_value(old, new, message):
         parse_edited_fleet(old, new)
 
 
-@pytest.mark.parametrize("identifier", ["", "..", "a/b", "group:a+b", "a b", "a\n", "a?b", "x" * 129])
+@pytest.mark.parametrize(
+    "identifier",
+    ["", "..", "a//b", "/a", "a/", "a/../b", "a/" * 8 + "b", "group:a+b", "a b", "a\n", "a?b", "x" * 129],
+)
 @pytest.mark.parametrize("replaced_id", ["cooling-7", "chw-0"])
 def test_ids_unsafe_in_keys_or_urls_are_rejected(replaced_id, identifier):
     with expect_error(f"id is {identifier!r}: must be 1 to 128"):

@@ -27,16 +27,21 @@ MAX_DURATION_SECONDS = 7 * 24 * 3600
 # The shortest experiment: the takeover, a neutral phase, a pulse and another neutral phase.
 MIN_TRIALS_PER_HOLD = 4
 
-# Excludes the separators of store keys ("/"), of lock names (":", "+") and the URL segment "..".
-_IDENTIFIER_PATTERN = re.compile(rf"[A-Za-z0-9_][A-Za-z0-9_.-]{{0,{MAX_NAME_LENGTH - 1}}}")
+MAX_ID_SEGMENTS = 8  # A percent-encoded id must fit a file name.
+# Excludes the separators of lock names (":", "+") and the URL segment "..".
+_SEGMENT_PATTERN = r"[A-Za-z0-9_][A-Za-z0-9_.-]*"
+_IDENTIFIER_PATTERN = re.compile(rf"{_SEGMENT_PATTERN}(/{_SEGMENT_PATTERN}){{0,{MAX_ID_SEGMENTS - 1}}}")
 
 # A field, its value and the requirement that the value violates.
 _Violations = Iterator[tuple[str, object, str]]
 
 
 def is_valid_identifier(text: str) -> bool:
-    """Return whether `text` may be a loop or resource id, and is thus safe in keys and URLs."""
-    return _IDENTIFIER_PATTERN.fullmatch(text) is not None
+    """Return whether `text` may be a loop or resource id.
+
+    An id can contain "/", so percent-encode it in a file name, and in a key that continues with another id.
+    """
+    return len(text) <= MAX_NAME_LENGTH and _IDENTIFIER_PATTERN.fullmatch(text) is not None
 
 
 def validate_fleet(fleet: Fleet) -> None:
@@ -244,8 +249,11 @@ def _check_channel(channel: Channel, loop: Loop) -> _Violations:
 
 def _check_identifier(identifier: str) -> _Violations:
     if not is_valid_identifier(identifier):
-        characters = "ASCII letters, digits, '_', '.' or '-'"
-        yield "id", identifier, f"must be 1 to {MAX_NAME_LENGTH} {characters}, and not start with '.' or '-'"
+        requirement = (
+            f"must be 1 to {MAX_NAME_LENGTH} ASCII letters, digits, '_', '.', '-' or '/', in at most "
+            f"{MAX_ID_SEGMENTS} parts between slashes, each of which starts with a letter, a digit or '_'"
+        )
+        yield "id", identifier, requirement
 
 
 def _check_name(field: str, name: str) -> _Violations:

@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping
 from enum import StrEnum
+from urllib.parse import quote
 
 import msgspec
 
@@ -65,7 +66,7 @@ _CODEC = SequenceCodec(tuple[Alert, ...])
 
 
 def _format_key(sender: str, receiver: str) -> str:
-    return f"{ALERT_PREFIX}{receiver}/{sender}"
+    return f"{ALERT_PREFIX}{quote(receiver, safe='')}/{sender}"
 
 
 async def load_alerts(store: Store, fence: Compare | None = None) -> dict[Pair, tuple[Alert, ...]]:

@@ -11,6 +11,7 @@ import asyncio
 import logging
 from collections.abc import Sequence
 from contextlib import suppress
+from urllib.parse import quote
 
 import msgspec
 from msgspec.structs import replace
@@ -449,4 +450,4 @@ def _list_operations(records: dict[str, bytes | None]) -> list[Put | Delete]:
 
 
 def _get_trace_key(receiver: str, sender: str) -> str:
-    return f"{_TRACE_PREFIX}{receiver}/{sender}"
+    return f"{_TRACE_PREFIX}{quote(receiver, safe='')}/{sender}"

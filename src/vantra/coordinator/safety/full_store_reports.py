@@ -2,6 +2,7 @@
 
 import asyncio
 from contextlib import suppress
+from urllib.parse import quote, unquote
 
 from vantra.coordinator.membership.election import Election
 from vantra.coordinator.membership.loop_faults import LoopFaults
@@ -20,6 +21,10 @@ REPORT_LIFETIME_INTERVALS = 3  # A report lasts through two lost repetitions.
 MAX_REPORTED_LOOP_COUNT = 20  # As many as a status lists.
 _SUFFIX = ".duplicate"
 _REPORT_DUPLICATES = PeerMethod("report_duplicates", list[str], bool, timeout_factor=0.5)
+
+
+def _format_file_name(loop_id: str) -> str:
+    return quote(loop_id, safe="") + _SUFFIX
 
 
 class FullStoreReports:
@@ -54,7 +59,7 @@ class FullStoreReports:
     async def run(self) -> None:
         with suppress(OSError):  # Those of a previous worker. The next report repeats a current one.
             for loop_id in self._load_loop_ids():
-                self._storage.delete_value(loop_id + _SUFFIX)
+                self._storage.delete_value(_format_file_name(loop_id))
         while True:
             self._is_due.clear()
             self._update_duplicates()
@@ -69,7 +74,11 @@ class FullStoreReports:
                 await self._is_due.wait()
 
     def _load_loop_ids(self) -> list[str]:
-        return [name.removesuffix(_SUFFIX) for name in self._storage.load_values() if name.endswith(_SUFFIX)]
+        return [
+            unquote(name.removesuffix(_SUFFIX))
+            for name in self._storage.load_values()
+            if name.endswith(_SUFFIX)
+        ]
 
     def _update_duplicates(self) -> None:
         now = asyncio.get_running_loop().time()
@@ -78,7 +87,7 @@ class FullStoreReports:
         loop_ids = set(self._expiry_times)
         with suppress(OSError):
             for loop_id in expired_ids:
-                self._storage.delete_value(loop_id + _SUFFIX)
+                self._storage.delete_value(_format_file_name(loop_id))
             loop_ids.update(self._load_loop_ids())
         self._faults.reported_duplicates = loop_ids if self._election.is_store_full else set()
 
@@ -96,7 +105,7 @@ class FullStoreReports:
         for loop_id in filter(is_valid_identifier, loop_ids[:MAX_REPORTED_LOOP_COUNT]):
             self._expiry_times[loop_id] = expiry_time
             with suppress(OSError):
-                await self._storage.save_value(loop_id + _SUFFIX, b"")
+                await self._storage.save_value(_format_file_name(loop_id), b"")
         return True
 
     async def _read_expired_leases(self) -> None:
