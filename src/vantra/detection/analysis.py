@@ -102,7 +102,12 @@ class _HoldAnalyzer:
             x for x in (~ledger.is_open).nonzero()[0].tolist() if self.decisions.find_clearance(x)
         }
         self.pair_context = PairContext(
-            ledger.pairs, verdicts, self.measured_senders, self.train_senders, ledger.topology.loops
+            ledger.pairs,
+            verdicts,
+            self.measured_senders,
+            self.train_senders,
+            ledger.topology.loops,
+            ledger.is_open,
         )
 
     def analyze_channels(self) -> None:

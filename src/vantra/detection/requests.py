@@ -9,11 +9,12 @@ from numpy.typing import NDArray
 from scipy.special import ndtri
 
 from vantra.detection.channel import CERTAIN_SCORE, ChannelState
-from vantra.detection.evidence import Table
+from vantra.detection.evidence import Neighbor, Table
 from vantra.detection.inference.budget import compute_next_level
 from vantra.detection.inference.bursts import list_burst_senders
 from vantra.detection.inference.neighbors import is_survey_due
 from vantra.detection.inference.noise_unit import MIN_DIFFERENCE_COUNT
+from vantra.detection.inference.raw_trains import shape_raw_train
 from vantra.detection.inference.screening import compute_first_deficit
 from vantra.detection.inference.sizing import has_imprecise_shape
 from vantra.detection.inference.washout import (
@@ -161,6 +162,11 @@ def _request_train(ledger: Ledger, suspect: Suspect) -> tuple[Any, ...]:
         lag_seconds = max(
             lag_seconds, 1.25 * shape.fall.total_seconds + LATE_READING_COUNT * channel.period_seconds
         )
+    if test["width_seconds"] > width * cell_seconds:
+        # Its cells must be as long as the pulses that show the response, however strong that is.
+        width, count = math.ceil(test["width_seconds"] / cell_seconds), min_count
+    if raw := channel.model.neighbors.get(sender, Neighbor()).raw_responses.get(probe):
+        width, count, min_count, lag_seconds = shape_raw_train(channel, raw, float(test["width_seconds"]))
     # A reading whose measurements lie on both sides of a cell boundary is unusable.
     if (spread_seconds := channel.model.sensor.spread_seconds) > MAX_IGNORED_SPREAD_CELLS * cell_seconds:
         width = max(width, round(channel.period_seconds / cell_seconds))
@@ -216,7 +222,9 @@ def _request_screening(
         min_seconds = np.maximum(
             min_seconds, (empty_counts - 1) * MIN_REFERENCE_COUNT * channel.period_seconds
         )
-    deficits = np.maximum(tests["deficit"], _compute_gain_rate(channel) * min_seconds)
+    hold_seconds = np.maximum(min_seconds, 2.0 * tests["push_seconds"])  # The gaps are as wide as the pulses.
+    deficits = np.maximum(tests["deficit"], _compute_gain_rate(channel) * hold_seconds)
+    requests["width_cells"] = np.ceil(tests["width_seconds"] / channel.settings.trial_seconds)
     requests["deficit"] = np.where(is_first, first_deficits, deficits.clip(0.1, 1e3))
     delays = np.where(is_first, _compute_max_delay(channel) * (factors == 1), tests["delay"])
     delays = np.maximum(delays, _compute_max_delay(channel) * (min_seconds > 0))

@@ -14,10 +14,11 @@ from numpy.typing import NDArray
 from scipy.ndimage import median_filter
 
 from vantra.detection.channel import VISIBLE_SCORE, ChannelState
-from vantra.detection.evidence import EXPLORER_DTYPE, LOOK_DTYPE, Segment
+from vantra.detection.evidence import EXPLORER_DTYPE, LOOK_DTYPE, Neighbor, Segment
 from vantra.detection.inference import budget, cfar
 from vantra.detection.inference.exact_values import mark_isolated_readings, measure_rate_changes
 from vantra.detection.inference.phases import CompletedPush
+from vantra.detection.inference.raw_trains import RawTrain
 from vantra.detection.ledger import Ledger, Suspect
 from vantra.detection.signal.design import NO_INDEX, Design, compute_median
 from vantra.detection.signal.events import SIGNIFICANT_SCORE, list_edges
@@ -222,16 +223,22 @@ def confirm_suspect(
     equations = _measure_steps(fit, steps, window, _transform_readings(channel, fit, suspect.test))
     if shape:
         equations = equations._replace(compute_changes=_bind_shape(fit, look, shape, boundaries))
+    raw = channel.model.neighbors.get(sender, Neighbor()).raw_responses.get(probe)
+    raw_train = RawTrain(channel, segment, raw.view, boundaries) if raw else None
+    raw_train = raw_train if raw_train and raw_train.is_measurable else None
     edges = cfar.evaluate_edges(
         schedule,
-        equations,
+        raw_train.measure_steps(scale) if raw_train else equations,
         attempt.sign * abs(effect) / scale,
         attempt.level,
         rng,
         len(attempt.traces) + 1,
     )
     response = steps @ equations.compute_changes(schedule[None])[0] * (not is_variance)
-    attempt.traces.append(_build_trace(ledger, channel, push, fit, response, window))
+    trace = _build_trace(ledger, channel, push, fit, response, window)
+    if raw_train:
+        trace = raw_train.replace_readings(trace, schedule, scale * (edges.rise - edges.fall) / 2)
+    attempt.traces.append(trace)
     if edges.is_detection and not _is_relayed(fit, response, window, (edges.rise - edges.fall) / 2):
         budget.refund_attempt(evidence, attempt)
         edges = edges._replace(

@@ -83,10 +83,6 @@ def mark_isolated_readings(channel: ChannelState, segment: Segment, times: Float
     return np.asarray(is_isolated[segment.get_readings()[0].searchsorted(times)])
 
 
-def _get_codes(segment: Segment) -> tuple[FloatArray, FloatArray]:
-    return np.frombuffer(segment.code_times, "<f4").astype(float), np.frombuffer(segment.code_values, "<f8")
-
-
 def add_codes(segment: Segment, times: FloatArray, values: FloatArray) -> Segment:
     """Return `segment` with further dropped error codes. `times` count from its start."""
     return replace(
@@ -105,7 +101,7 @@ def _drop_codes(segment: Segment, codes: Iterable[float]) -> Segment:
 
 
 def _restore_codes(segment: Segment, restored_codes: Sequence[float]) -> Segment:
-    (times, values), (code_times, codes) = segment.get_readings(), _get_codes(segment)
+    (times, values), (code_times, codes) = segment.get_readings(), segment.get_codes()
     is_code = ~np.isin(codes, restored_codes)
     times = np.append(times, code_times[~is_code])
     values = np.append(values, codes[~is_code] - segment.baseline)
@@ -118,7 +114,7 @@ def _list_occurrences(channel: ChannelState, values: Sequence[float]) -> list[ev
     """Return the readings of `values` among all those of each segment, dropped or not."""
     history = []
     for segment in channel.model.segments if values else ():
-        code_times, codes = _get_codes(segment)
+        code_times, codes = segment.get_codes()
         times = np.append(code_times, segment.get_readings()[0])
         is_value = np.append(np.isin(codes, values), _mark_values(segment, values))
         history.append(events.Events(segment, np.sort(times), is_value[times.argsort()]))

@@ -43,11 +43,14 @@ class RawView(msgspec.Struct, array_like=True, frozen=True):
         changes = self.filter_series(values)
         return np.asarray((changes - np.nanmedian(changes)).clip(-self.limit, self.limit))
 
-    def compute_templates(self, times: FloatArray, pulses: FloatArray, trial_seconds: float) -> FloatArray:
-        """Return the filtered responses to an effect of 1, by input. `pulses` is for `compute_responses`."""
+    def compute_responses(self, times: FloatArray, pulses: FloatArray, trial_seconds: float) -> FloatArray:
+        """Return the responses to an effect of 1, by input. `pulses` is for `responses.compute_responses`."""
         lags = repeat_lags(np.array([(self.time_constant, self.delay)]), int(pulses[-1, 0]) + 1)
         final = -math.expm1(-HORIZON_TRIALS * trial_seconds / (self.time_constant or 1e-9))
-        return self.filter_series(compute_responses(times, pulses, lags).T / final)
+        return np.asarray(compute_responses(times, pulses, lags).T / final)
+
+    def compute_templates(self, times: FloatArray, pulses: FloatArray, trial_seconds: float) -> FloatArray:
+        return self.filter_series(self.compute_responses(times, pulses, trial_seconds))
 
 
 class RawHold(NamedTuple):
@@ -109,7 +112,7 @@ class RawRegression:
         return sums
 
     def estimate_effects(self, view: RawView) -> RawEstimates:
-        series = _center_rows(view.transform_readings(self._values)) / view.limit
+        series = _center_rows(view.transform_readings(self._values))
         templates, row = np.zeros((len(self._look_tests), series.shape[1])), 0
         for times, _, pulses, tests in self._holds:
             if len(tests):
@@ -130,5 +133,5 @@ class RawRegression:
         scatter = self._sum_by_test((products - effects[self._look_tests] * energies) ** 2)
         scatter *= self.look_counts / np.maximum(self.look_counts - 1, 1)
         variances = np.array([null_variances, np.maximum(null_variances - explained, scatter)])
-        errors = np.where(information > 1e-9, (np.sqrt(variances) / information + 1e-9) * view.limit, np.inf)
-        return RawEstimates(effects * view.limit * (information > 1e-9), *errors)
+        errors = np.where(information > 1e-9, np.sqrt(variances) / information + 1e-30, np.inf)
+        return RawEstimates(effects * (information > 1e-9), *errors)

@@ -162,8 +162,13 @@ def _shape_blocks(
     ramps, phases = limits.ramp_cells, limits.phase_cells
     cell_widths, cell_counts = _shape_trains(requests, blocks, limits)
     is_train = cell_counts >= 0
+    # A request's least width yields to the limits, so that it never excludes the shorter pulses that fit.
+    least_widths = reduce_groups(np.maximum, blocks, requests.width_cells, np.zeros(len(phases), np.int64))
+    least_widths = np.minimum(
+        least_widths, np.minimum(limits.width_cells, limits.total_cells - phases) - ramps
+    )
     bounds = (
-        phases - ramps,
+        np.maximum(phases - ramps, least_widths),
         limits.width_cells - ramps,
         limits.total_cells - phases - ramps,
         limits.pulse_counts * ~is_train,
