@@ -6,7 +6,9 @@ import json
 import shutil
 import time
 from collections import Counter
+from contextlib import AsyncExitStack
 from datetime import UTC, datetime
+from functools import partial
 from types import SimpleNamespace
 
 import aiohttp
@@ -31,7 +33,7 @@ COUPLING, GROWTH = "VantraHarmfulCoupling", "VantraHarmfulCouplingGrew"
 
 
 @pytest.fixture
-async def alertmanager(tmp_path, monkeypatch):
+async def alertmanager(tmp_path, monkeypatch, request):
     monkeypatch.setattr(delivery, "POLL_SECONDS", 0.05)
     monkeypatch.setattr(tracker, "UPDATE_INTERVAL_SECONDS", 0.05)
     notifications = {}
@@ -48,6 +50,7 @@ async def alertmanager(tmp_path, monkeypatch):
     with reserve_port() as reservation:
         async with RawTestServer(receive_notification) as webhook:
             route = {"receiver": "test", "group_by": ["..."], "group_wait": "0s", "group_interval": "100ms"}
+            route |= getattr(request, "param", {})
             receiver = {"name": "test", "webhook_configs": [{"url": str(webhook.make_url("/"))}]}
             (tmp_path / "alertmanager.yml").write_text(json.dumps({"route": route, "receivers": [receiver]}))
             address = f"127.0.0.1:{reservation.getsockname()[1]}"
@@ -153,6 +156,35 @@ async def test_restarted_alertmanager_gets_the_alerts_again(alertmanager, tmp_pa
         alertmanager.notifications.clear()
         alertmanager.process.start()
         await alertmanager.wait_for_notification(COUPLING, "a", "b", "firing")
+
+
+@pytest.mark.parametrize("alertmanager", [{"group_interval": "1h"}], indirect=True)
+@pytest.mark.parametrize("has_failover", [False, True])
+async def test_restart_of_alertmanager_loses_no_resolution(alertmanager, store, tmp_path, has_failover):
+    async def is_delivery_saved():
+        return any(alert.notified_destinations for alert in (await load_alerts(store))["a", "c"])
+
+    async with AsyncExitStack() as leader:
+        start_leader = partial(serve_api, store=store, alertmanager=alertmanager.settings)
+        server = await leader.enter_async_context(start_leader(tmp_path / "0"))
+        await server.operator.put("/v1/fleet", FLEET)
+        await save_verdicts(server, EFFECTS)
+        await alertmanager.wait_for_notification(COUPLING, "a", "c", "firing")
+        await save_verdicts(server, {("a", "b"): EFFECTS["a", "b"]})
+        await wait_until(is_delivery_saved)
+        if has_failover:
+            await leader.aclose()
+        await alertmanager.process.stop()
+        assert (COUPLING, "a", "c", "resolved") not in alertmanager.notifications
+        alertmanager.process.start()
+        if has_failover:
+            server = await leader.enter_async_context(start_leader(tmp_path / "1", node_name="1"))
+        await alertmanager.wait_for_notification(COUPLING, "a", "c", "resolved")
+        await asyncio.sleep(1)
+        counters = server.coordinator.statistics.counters
+        delivered_count = counters["alerts_delivered"]
+        await asyncio.sleep(1)
+        assert counters["alerts_delivered"] == delivered_count
 
 
 @pytest.fixture

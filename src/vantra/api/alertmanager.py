@@ -20,6 +20,7 @@ import aiohttp
 import msgspec
 from msgspec.structs import replace
 
+from vantra.api.pending_resolutions import PendingResolutions, get_resolution_key
 from vantra.api.settings import AlertmanagerSettings
 from vantra.coordinator.alerts.rules import ALERT_LIFETIME_SECONDS
 from vantra.coordinator.alerts.tracker import AlertTracker
@@ -55,6 +56,14 @@ class _ActiveAlert(msgspec.Struct):
     starts_at: datetime | None = msgspec.field(default=None, name="startsAt")
     ends_at: datetime | None = msgspec.field(default=None, name="endsAt")
     annotations: dict[str, str] = {}
+
+
+class _Status(msgspec.Struct):
+    started_at: datetime = msgspec.field(name="uptime")
+
+
+class _RefusalError(aiohttp.ClientError):
+    """A status below 500, which a repetition would get again."""
 
 
 def _format_labels(alert: Alert, cluster_id: str) -> dict[str, str]:
@@ -163,26 +172,31 @@ class AlertPublisher:
         delivered, resend_time, last_failure = tracker.alerts, -math.inf, ""
         # A late post is most likely soon after a takeover or a failure, so comparisons start often.
         comparison_time, comparison_seconds = -math.inf, POLL_SECONDS
+        pending = PendingResolutions()
         while True:
             if time.monotonic() >= resend_time:
                 delivered, resend_time = {}, time.monotonic() + RESEND_SECONDS
-            groups = tracker.alerts.copy()
             try:
                 destination = _parse_destination(url)
-                alerts = [
+                await self._repeat_pending_resolutions(session, destination, tracker, pending)
+                groups = tracker.alerts.copy()
+                changed = [
                     alert
                     for pair, group in groups.items()
                     if group is not delivered.get(pair)
                     for alert in group
-                    if tracker.is_delivery_due(alert, destination.key)
                 ]
+                alerts = [alert for alert in changed if tracker.is_delivery_due(alert, destination.key)]
+                pending.add_earlier_posts(changed, time.time())
                 await self._record_unsaved_deliveries(session, destination, tracker, alerts)
                 await self._post_alerts(session, destination, tracker, alerts)
+                pending.record_posts(alerts, time.time())
                 delivered, last_failure = groups, ""
                 if time.monotonic() >= comparison_time:
                     active = await self._load_firing_alerts(session, destination)
                     alerts = self._list_lost_resolutions(destination, tracker, active)
                     await self._post_alerts(session, destination, tracker, alerts)
+                    pending.record_posts(alerts, time.time())
                     await self._resolve_unknown_alerts(session, destination, tracker, active)
                     comparison_time = time.monotonic() + comparison_seconds
                     comparison_seconds = min(2 * comparison_seconds, RESEND_SECONDS)
@@ -194,6 +208,40 @@ class AlertPublisher:
                 resend_time, last_failure = -math.inf, failure
                 comparison_time, comparison_seconds = -math.inf, POLL_SECONDS
             await asyncio.sleep(POLL_SECONDS)
+
+    async def _repeat_pending_resolutions(
+        self,
+        session: aiohttp.ClientSession,
+        destination: _Destination,
+        tracker: AlertTracker,
+        pending: PendingResolutions,
+    ) -> None:
+        """After a restart of Alertmanager, post them with the firing alerts, which complete their groups."""
+        if not pending.posted_at:
+            return
+        try:
+            body = await self._send_request(session, destination, "GET", "status")
+            started_at = msgspec.json.decode(body, type=_Status).started_at.timestamp()
+        except (_RefusalError, msgspec.DecodeError) as error:
+            self._record_comparison_failure(destination, "status", error)
+            pending.clear()
+            return
+        if lost_keys := pending.list_lost_keys(started_at):
+            alerts = [x for group in tracker.alerts.values() for x in group if not x.is_silent]
+            lost = [
+                x
+                for x in alerts
+                if get_resolution_key(x) in lost_keys and not tracker.is_delivery_due(x, destination.key)
+            ]
+            firing = [x for x in alerts if x.resolved_at is None]
+            await self._post_alerts(session, destination, tracker, firing + lost)
+            pending.record_posts(lost, time.time())
+        pending.confirm_process(started_at, time.time())
+
+    def _record_comparison_failure(self, destination: _Destination, path: str, error: Exception) -> None:
+        self._coordinator.statistics.counters["alert_comparison_failures"] += 1
+        failure = redact_urls(f"{destination.url}: {str(error) or type(error).__name__}")
+        logger.warning("Cannot read the %s of Alertmanager at %s", path, failure)
 
     def _list_lost_resolutions(
         self, destination: _Destination, tracker: AlertTracker, active: dict[_Labels, _ActiveAlert]
@@ -257,9 +305,7 @@ class AlertPublisher:
             body = await self._send_request(session, destination, "GET", params=query)
             alerts = msgspec.json.decode(body, type=list[_ActiveAlert])
         except (aiohttp.ClientError, msgspec.DecodeError) as error:
-            self._coordinator.statistics.counters["alert_comparison_failures"] += 1
-            failure = redact_urls(f"{destination.url}: {str(error) or type(error).__name__}")
-            logger.warning("Cannot read the alerts of Alertmanager at %s", failure)
+            self._record_comparison_failure(destination, "alerts", error)
             return {}
         announcement_end = datetime.fromtimestamp(time.time() + ANNOUNCEMENT_SECONDS, UTC)
         return {
@@ -292,16 +338,22 @@ class AlertPublisher:
             self._coordinator.statistics.counters["alerts_delivered"] += len(batch)
 
     async def _send_request(
-        self, session: aiohttp.ClientSession, destination: _Destination, method: str, **options: Any
+        self,
+        session: aiohttp.ClientSession,
+        destination: _Destination,
+        method: str,
+        path: str = "alerts",
+        **options: Any,
     ) -> bytes:
         async with session.request(
             method,
-            f"{destination.url}/api/v2/alerts",
+            f"{destination.url}/api/v2/{path}",
             headers=destination.headers,
             allow_redirects=False,
             ssl=self._ssl_context,
             **options,
         ) as response:
             if response.status // 100 != 2:
-                raise aiohttp.ClientError(f"status {response.status}, {await response.content.read(200)!r}")
+                error_type = _RefusalError if response.status < 500 else aiohttp.ClientError
+                raise error_type(f"status {response.status}, {await response.content.read(200)!r}")
             return await response.read() if method == "GET" else b""
