@@ -30,7 +30,10 @@ from vantra.fleet.model import Channel, Loop, Parameter, Settings
     [
         ("vector(1e3) > bool Inf # x", []),
         ("job:x:rate5m offset -1m30s", [Selector("job:x:rate5m", 0, -90)]),
-        ("sum by (le) (rate(x[5m] offset 5s)) / SUM(y) WITHOUT (a)", [Selector("x", 300, 5), Selector("y")]),
+        (
+            "sum by (le) (rate(x[5m] offset 5s)) / SUM(y) WITHOUT (a)",
+            [Selector("x", 300, 5, is_summed_counter=True), Selector("y")],
+        ),
         ("a * on(b) group_left(c) d or order_count", [Selector("a"), Selector("d"), Selector("order_count")]),
         (
             "max_over_time((a + rate(b[1m]))[10m:1m] offset 1h)",

@@ -21,6 +21,9 @@ SAMPLE_AGES = {
     **{f"power_{index}": [160, 100, 40] for index in range(300)},
     **{f"voltage_{index}": [3, 2, 1] for index in range(20)},
     "voltage_stale": [42, 41, 40],
+    'meter{phase="a"}': [1300, 700],
+    'meter{phase="b"}': [700, 100],
+    "meter_total": [1300, 700],
 }
 
 
@@ -46,6 +49,22 @@ async def test_gap_is_not_taken_for_the_scrape_interval(read_value):
     assert await read_value("scraped_each_minute") == 7
     assert await read_value('max({__name__=~"scraped_.*"})') == 7
     assert await read_value("interrupted") is None
+
+
+async def test_max_age_above_the_default_lookback_finds_older_samples(read_value):
+    for query, expected in {
+        'meter{phase="a"}': 7,
+        "sum(meter) # comment": 14,
+        "sum by (job) (meter offset 10m) + on(job) meter_total": 21,
+        "sum(max_over_time(meter[1h]))": 14,
+        "time() - timestamp(meter_total)": 700,
+    }.items():
+        assert await read_value(query, max_age_seconds=900) == expected, query
+    reading = await read_value("sum(meter)", max_age_seconds=900)
+    assert (reading.age_seconds, reading.spread_seconds) == (700, 600)
+    assert await read_value("sum(meter)", max_age_seconds=600) is None
+    # Whether a pattern finds them depends on the server's version. It must not omit one.
+    assert await read_value('sum({__name__=~"meter.*"})', max_age_seconds=900) in (None, 21)
 
 
 async def test_each_name_of_a_pattern_must_be_fresh(read_value):
@@ -99,3 +118,45 @@ async def test_sum_is_missing_while_one_of_its_targets_is_down(live):
     removed_paths.add("/b")  # A series that a healthy target has dropped is no outage.
     failed_paths.clear()
     await wait_for_value("sum(power)", 10)
+
+
+async def test_sum_of_rates_outlasts_a_replaced_pod_but_no_failed_target(live, monkeypatch):
+    async def export_metrics(request):
+        if request.path in failed_paths:
+            raise web.HTTPServiceUnavailable
+        lines = (f'requests_total{{pod="{x}"}} {time.monotonic()}\n' for x in pods[request.path])
+        return web.Response(text="".join(lines))
+
+    async def wait_for_time(query):
+        """Return a time at which `query` has the value 1."""
+        async with asyncio.timeout(60):
+            while not (now := await query_prometheus(url, f"time() + 0 * ({query} == 1)")):
+                await asyncio.sleep(0.2)
+        return float(now)
+
+    async def read_value(query, now, max_age_seconds=2):
+        with monkeypatch.context() as patch:
+            patch.setattr(prometheus, "fetch_body", functools.partial(http_client.fetch_body, time=str(now)))
+            return await query_prometheus(url, query, max_age_seconds=max_age_seconds)
+
+    failed_paths, pods, application = set(), {"/a": ["old"], "/b": ["other"]}, web.Application()
+    application.router.add_get("/{job}", export_metrics)
+    url = await start_prometheus(live, await live.start_server(application), "a", "b")
+    await wait_for_time('count(requests_total{pod="old"} offset 2s)')
+    pods["/a"] = ["new"]
+    now = await wait_for_time('count(requests_total{pod="new"} offset 3s) * min(up)')
+    for query in (
+        "sum(rate(requests_total[1m]))",
+        "2 * sum(increase(requests_total[1m])) without (pod, job)",
+        "sum by (instance) ((rate(requests_total[1m])))",
+    ):
+        assert await read_value(query, now) > 0, query
+    # These would count the last value of the old pod as a current one.
+    for query in ("sum(irate(requests_total[1m]))", "sum(last_over_time(requests_total[1m]))"):
+        assert await read_value(query, now) is None, query
+    assert await read_value('sum(rate(requests_total{pod="old"}[1m]))', now) is None
+    # A longer lookback does not revive the old pod, which has a staleness marker.
+    assert await read_value("count(requests_total)", now + 400, max_age_seconds=900) == 2
+    failed_paths.add("/b")
+    now = await wait_for_time('sum(up offset 3s) * sum(up) * count(requests_total{pod="new"})')
+    assert await read_value("sum(rate(requests_total[1m]))", now) is None

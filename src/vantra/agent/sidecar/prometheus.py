@@ -16,12 +16,12 @@ import msgspec
 from vantra.agent.reading import DatedReading
 from vantra.agent.sidecar.configuration import PrometheusSource
 from vantra.agent.sidecar.http_client import PlantError, fetch_body
-from vantra.agent.sidecar.promql import Selector, has_aggregation, list_selectors
+from vantra.agent.sidecar.lookback import PROMETHEUS_LOOKBACK_SECONDS
+from vantra.agent.sidecar.promql import Selector, extend_lookback, has_aggregation, list_selectors
 
 # Without `max_age_seconds`, a sample is stale once it is older than both of these.
 DEFAULT_MAX_AGE_SECONDS = 30.0
 DEFAULT_MAX_AGE_SCRAPES = 1.5
-PROMETHEUS_LOOKBACK_SECONDS = 300.0
 # The scrape interval is the median of this many gaps between samples, so that two outages do not change it.
 INTERVAL_GAP_COUNT = 5
 # A pattern is split into at most this many names, which keeps a request within the 8 kB that proxies allow.
@@ -57,6 +57,12 @@ def _format_selection(selector: Selector, range_seconds: float = 0.0) -> str:
     if range_seconds:
         return f"last_over_time({selector.text}[{range_seconds * 1000:.0f}ms]{offset})"
     return selector.text + offset
+
+
+def _format_with_names(selector: Selector, range_seconds: float) -> str:
+    """Like `_format_selection`, with a label that keeps the series of different metric names apart."""
+    selection = _format_selection(selector, range_seconds)
+    return f'label_replace({selection}, "{_PART_LABEL}", "$1", "__name__", "(.*)")'
 
 
 def _select_name(selector: Selector, name: str) -> Selector:
@@ -112,6 +118,8 @@ class PrometheusReader:
         is_of_one_target = "instance" in values[0].metric and not has_aggregation(self._source.query)
         if parts.get("down") and not is_of_one_target:
             await self._check_targets(selectors, now)
+        if self._max_age_seconds > PROMETHEUS_LOOKBACK_SECONDS:
+            await self._check_pattern_lookback(now)
         large_indexes = [index for index, names in self._names.items() if len(names) > MAX_SPLIT_NAME_COUNT]
         for index in large_indexes:
             first = _select_name(self._selectors[index], self._names[index][0])
@@ -134,6 +142,19 @@ class PrometheusReader:
         if series:
             raise PlantError(f"query={self._source.query!r} omits a target: {self._down_targets[0]} is 0")
 
+    async def _check_pattern_lookback(self, now: float) -> None:
+        """`extend_lookback` leaves an instant selector of several names to the parameter `lookback_delta`."""
+        for selector in (x for x in self._selectors if not (x.has_one_name or x.range_seconds)):
+            expected, recent, live = (
+                _format_with_names(selector, x)
+                for x in (self._max_age_seconds, PROMETHEUS_LOOKBACK_SECONDS, 0)
+            )
+            if await self._query_vector(f"count({expected} unless {recent} unless {live})", time=str(now)):
+                raise PlantError(
+                    f"Prometheus omits a series of {selector.text} that is within max_age_seconds="
+                    f"{self._max_age_seconds:g}: name each metric in the query, or upgrade Prometheus"
+                )
+
     async def _check_age(self, selector: Selector, oldest: float, now: float) -> None:
         age_seconds = now - selector.offset_seconds - oldest
         if age_seconds > self._max_age_seconds:
@@ -142,10 +163,9 @@ class PrometheusReader:
                 raise _build_age_error(selector, max_age_seconds)
 
     async def _check_all_names(self, selector: Selector, max_age_seconds: float, now: float) -> None:
-        """Check a pattern with too many names to split. A label with the name keeps its series apart."""
+        """Check a pattern with too many names to split."""
         selected, recent = (
-            f'label_replace({_format_selection(selector, x)}, "{_PART_LABEL}", "$1", "__name__", "(.*)")'
-            for x in (selector.range_seconds, max_age_seconds)
+            _format_with_names(selector, x) for x in (selector.range_seconds, max_age_seconds)
         )
         if await self._query_vector(f"count({selected} unless {recent})", time=str(now)):
             raise _build_age_error(selector, max_age_seconds)
@@ -220,14 +240,22 @@ class PrometheusReader:
         yield "oldest", f"min(timestamp({live}))"
         yield "newest", f"max(timestamp({live}))"
         if selector.range_seconds:
-            yield "ended", f"count({selected} unless {live} unless ({recent} and on() {live}))"
+            ended = f"{selected} unless {live} unless ({recent} and on() {live})"
+            if selector.is_summed_counter:  # A target that is up or removed has replaced the series.
+                targets = _format_selection(dataclasses.replace(selector, text="up"), selector.range_seconds)
+                down = _format_down("up", [selector])
+                ended += f" unless on(job, instance) (({targets} unless {down}) and on() {live})"
+            yield "ended", f"count({ended})"
 
     async def _query_vector(self, query: str, **parameters: str) -> list[_Series]:
         return msgspec.convert((await self._send_query(query, **parameters)).result, list[_Series])
 
     async def _send_query(self, query: str, **parameters: str) -> _Result:
         if self._max_age_seconds > PROMETHEUS_LOOKBACK_SECONDS:
-            parameters["lookback_delta"] = str(self._max_age_seconds)
+            # So a series that has stopped makes the reading missing, before it drops out of an aggregate.
+            lookback_seconds = self._max_age_seconds + PROMETHEUS_LOOKBACK_SECONDS
+            query = extend_lookback(query, lookback_seconds)
+            parameters["lookback_delta"] = str(lookback_seconds)
         body = await fetch_body(self._source, "api/v1/query", query=query, **parameters)
         response = msgspec.json.decode(body, type=_Response)
         warnings = [warning for warning in response.warnings if not warning.startswith(_INFO_PREFIX)]
