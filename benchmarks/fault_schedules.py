@@ -20,6 +20,7 @@ from vantra.simulation.faults.invariants import Violation
 from vantra.simulation.faults.runner import run_schedule
 from vantra.simulation.faults.schedule import (
     FaultSchedule,
+    generate_change_schedule,
     generate_readback_schedule,
     generate_safety_schedule,
     generate_schedule,
@@ -29,14 +30,18 @@ from vantra.simulation.scoring import exceeds_rate
 POOLED_COUNTS = ("false_detections", "uncoupled_pairs", "misses", "relevant_pairs")
 
 
-def run_seed(generate: Callable[[int], FaultSchedule], seed: int) -> tuple[list[Violation], Counter[str]]:
+def run_seed(
+    generate: Callable[[int], FaultSchedule], is_scripted: bool, seed: int
+) -> tuple[list[Violation], Counter[str]]:
     try:
-        result = run_schedule(generate(seed))
+        result = run_schedule(generate(seed), uses_scripted_detector=is_scripted)
     except Exception:
         return [Violation("exception", traceback.format_exc())], Counter()
     counts = Counter({name: getattr(result.score, name) for name in POOLED_COUNTS})
     counts.update(f"faults.{fault.kind}" for fault in result.history.faults)
     counts.update(f"faults.{kind}" for kind in result.history.safety_faults)
+    changes = zip(result.history.fleet_changes, result.history.change_steps, strict=True)
+    counts.update(f"changes.{name}" for (row, _), step in changes for name in (row.kind, f"in_{step}"))
     counts.update({f"voids.{reason}": count for reason, count in result.sweep.progress.voids.items()})
     counts.update(leases=len(result.history.grants), map_reads=len(result.history.map_reads))
     return result.violations, counts
@@ -50,9 +55,12 @@ def main() -> int:
     variants = parser.add_mutually_exclusive_group()
     variants.add_argument("--safety", action="store_true", help="Run the safety schedules instead.")
     variants.add_argument("--readback", action="store_true", help="Add slow and failing read-backs.")
+    variants.add_argument("--changes", action="store_true", help="Add fleet changes.")
+    parser.add_argument("--scripted-detector", action="store_true", help="Faster, and has no error rates.")
     arguments = parser.parse_args()
     generate = generate_readback_schedule if arguments.readback else generate_schedule
     generate = generate_safety_schedule if arguments.safety else generate
+    generate = generate_change_schedule if arguments.changes else generate
     threadpool_limits(1)
     compile_detector()
     compile_planner()
@@ -60,7 +68,7 @@ def main() -> int:
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)
     with ProcessPoolExecutor(arguments.processes) as pool:
         for seed, (violations, counts) in zip(
-            seeds, pool.map(partial(run_seed, generate), seeds), strict=True
+            seeds, pool.map(partial(run_seed, generate, arguments.scripted_detector), seeds), strict=True
         ):
             totals.update(counts, failed_schedules=bool(violations))
             for check, detail in {v.check: v.detail for v in reversed(violations)}.items():
@@ -71,9 +79,9 @@ def main() -> int:
     return bool(
         totals["failed_schedules"]
         or exceeds_rate(totals["false_detections"], totals["uncoupled_pairs"], settings.false_alarm_rate)
-        # The safety schedules reduce amplitudes, at which a verdict claims less.
+        # The safety schedules reduce amplitudes, and changes reduce ranges, at which a verdict claims less.
         or (
-            not arguments.safety
+            not (arguments.safety or arguments.changes)
             and exceeds_rate(totals["misses"], totals["relevant_pairs"], 1 - settings.detection_probability)
         )
     )

@@ -14,6 +14,7 @@ from vantra.simulation.faults.history import Grant
 from vantra.simulation.faults.invariants import PromiseChecker
 from vantra.simulation.faults.plant_safety import PlantSafetyChecker
 from vantra.simulation.faults.schedule import FaultSchedule, Kind
+from vantra.simulation.fleet_timeline import FleetTimeline
 from vantra.simulation.run_record import ActuationRow, FaultRow
 from vantra.simulation.virtual.actuator import AppliedWrite
 
@@ -27,11 +28,13 @@ def create_checker(writes, targets, **loop_fields):
     """`writes` are pairs of a time and a setpoint. A guardrail voids the experiment with `targets`."""
     pulses = tuple(Pulse(100 * k, 100 * k + 60, 0) for k in range(1, len(targets) + 1))
     experiment = Experiment("1-0", "a", pulses, push_values=tuple({"setpoint": x} for x in targets))
+    scenario = create_scenario([create_loop("a", **loop_fields)], [])
     history = SimpleNamespace(
+        fleets=FleetTimeline(scenario.fleet),
         actuations=[],
         writes=[],
         faults=[FaultRow(t, t + 10, Kind.SECOND_WRITER, "a") for t, x in writes if x is OTHER_WRITER],
-        grants={("a", TOKEN): Grant(experiment, void_reasons={VoidReason.GUARDRAIL: 0})},
+        grants={("a", TOKEN): Grant(experiment, [0], void_reasons={VoidReason.GUARDRAIL: 0})},
         clock_errors=defaultdict(float),
         clock_steps=[],
         stops=[],
@@ -45,9 +48,7 @@ def create_checker(writes, targets, **loop_fields):
             history.writes.append(AppliedWrite(time, "a", previous_values, actuation, is_delayed=False))
         previous_values = dict(actuation)
     history.actuations.append(ActuationRow(1000, "a", "optimize"))
-    return PromiseChecker(
-        FaultSchedule(0, create_scenario([create_loop("a", **loop_fields)], []), ()), history
-    )
+    return PromiseChecker(FaultSchedule(0, scenario, ()), history)
 
 
 def collect_failed_checks(checker):

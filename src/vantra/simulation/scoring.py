@@ -12,6 +12,7 @@ from scipy.special import bdtrc
 
 from vantra.fleet.model import Loop, Settings
 from vantra.fleet.topology import Topology
+from vantra.simulation.fleet_timeline import FleetTimeline
 from vantra.simulation.ground_truth import MARGINAL_RATIO, TrueEffect, compute_true_effects
 from vantra.simulation.run_record import EffectRow, RunRecord, VerdictRow, load_run_record
 from vantra.simulation.scenario import Scenario
@@ -97,17 +98,21 @@ def score_directory(scenario: Scenario, run_directory: Path) -> Score:
     return score_run(scenario, load_run_record(run_directory))
 
 
-def score_run(scenario: Scenario, record: RunRecord) -> Score:
-    topology = Topology(scenario.fleet)
+def score_run(scenario: Scenario, record: RunRecord, fleets: FleetTimeline | None = None) -> Score:
+    """`fleets` is needed if the run has changed the fleet in other ways than the scenario's `changes`."""
+    fleets = fleets or FleetTimeline(scenario.fleet)
+    topology = fleets.periods[0].topology
     timeline = Timeline(record.actuations, record.faults)
     verdicts = _select_well_formed(topology, record.verdicts)
     score = Score(fault_count=len(record.faults), malformed_verdicts=len(record.verdicts) - len(verdicts))
     end_time = timeline.rows[-1].time if timeline.rows else 0.0
-    _score_verdicts(score, scenario, topology, verdicts, end_time)
+    transient_ids = scenario.plant.list_changed_loops("add") | fleets.list_reconfigured_loops()
+    transient_ids |= scenario.plant.list_changed_loops("remove", end_time)
+    _score_verdicts(score, scenario, topology, verdicts, transient_ids)
     _score_holds(score, topology, timeline, _count_peak_loops(scenario, end_time))
     _score_changes(score, scenario, record, end_time)
-    _score_pushes(score, topology, timeline)
-    evidence = EvidenceChecker(topology, timeline, record)
+    _score_pushes(score, fleets, timeline)
+    evidence = EvidenceChecker(fleets, timeline, record)
     for verdict in verdicts:
         score.verdicts_without_complete_phases += not evidence.has_complete_phases(verdict)
         score.verdicts_with_stale_token += evidence.has_stale_token(verdict)
@@ -151,16 +156,14 @@ def _select_well_formed(topology: Topology, verdicts: Sequence[VerdictRow]) -> l
 
 
 def _score_verdicts(
-    score: Score, scenario: Scenario, topology: Topology, verdicts: list[VerdictRow], end_time: float
+    score: Score, scenario: Scenario, topology: Topology, verdicts: list[VerdictRow], transient_ids: set[str]
 ) -> None:
-    """The pairs of a loop that was added or removed need no verdict, but any that they have is scored."""
+    """The pairs of `transient_ids` need no verdict, but any that they have is scored."""
     decided_senders: dict[str, set[str]] = defaultdict(set)
     for verdict in verdicts:
         decided_senders[verdict.receiver].add(verdict.sender)
-    plant = scenario.plant
-    transient_ids = plant.list_changed_loops("add") | plant.list_changed_loops("remove", end_time)
     transient_pairs = {(v.sender, v.receiver) for v in verdicts if {v.sender, v.receiver} & transient_ids}
-    unavailable_ids = plant.unavailable_loops.keys() | transient_ids
+    unavailable_ids = scenario.plant.unavailable_loops.keys() | transient_ids
     score.candidate_pairs = len(transient_pairs)
     for receiver_id in topology.loops.keys() - unavailable_ids:
         senders = {x for x in topology.list_senders(receiver_id) if x not in unavailable_ids}
@@ -300,18 +303,21 @@ class HoldChecker:
         return deadline
 
 
-def _score_pushes(score: Score, topology: Topology, timeline: Timeline) -> None:
+def _score_pushes(score: Score, fleets: FleetTimeline, timeline: Timeline) -> None:
     score.push_loop_hours = sum(map(_sum_hours, timeline.pushes.values()))
     pushes_by_lock: dict[str, list[Interval]] = defaultdict(list)
     for loop_id, pushes in timeline.pushes.items():
-        for lock in topology.list_locks(loop_id):
-            pushes_by_lock[lock] += pushes
+        for push in pushes:
+            for lock in {
+                x for period in fleets.list_periods(*push) for x in period.topology.list_locks(loop_id)
+            }:
+                pushes_by_lock[lock].append(push)
     score.overlapping_pushes = sum(map(count_overlaps, pushes_by_lock.values()))
     latest: dict[str, tuple[int, str]] = {}
     for row in timeline.rows:
         if row.mode == "push":
             current = (row.token or 0, row.loop)
-            for resource in topology.loops[row.loop].resources:
+            for resource in fleets.get_loop(row.loop, row.time).resources:
                 previous = latest.get(resource, current)
                 score.token_order_errors += previous != current and previous[0] >= current[0]
                 latest[resource] = current
@@ -324,8 +330,9 @@ def _sum_hours(intervals: Sequence[Interval]) -> float:
 class EvidenceChecker:
     """Checks each experiment that a verdict cites against the plant's record."""
 
-    def __init__(self, topology: Topology, timeline: Timeline, record: RunRecord) -> None:
-        self._topology = topology
+    def __init__(self, fleets: FleetTimeline, timeline: Timeline, record: RunRecord) -> None:
+        self._fleets = fleets
+        self._topology = topology = fleets.periods[0].topology  # For the fields that no change affects.
         self._timeline = timeline
         self._expiries: dict[str, list[Interval]] = defaultdict(list)
         for fault in record.faults:
@@ -358,14 +365,13 @@ class EvidenceChecker:
 
     def is_contaminated(self, verdict: VerdictRow) -> bool:
         """Coupled needs all tokens clean on its channel; uncoupled needs one on every channel."""
-        sender, receiver = self._topology.loops[verdict.sender], self._topology.loops[verdict.receiver]
-        sender_resources = set(sender.resources)
-        for channel in receiver.channels:
-            resources = receiver.get_channel_resources(channel)
-            if sender_resources.isdisjoint(resources):
+        for index, channel in enumerate(self._topology.loops[verdict.receiver].channels):
+            if not self._list_reached_resources(verdict, verdict.token, index):
                 continue
             overlaps = (
-                any(self._has_other_push(sender.id, token, r) for r in resources) for token in verdict.tokens
+                not (resources := self._list_reached_resources(verdict, token, index))
+                or any(self._has_other_push(verdict.sender, token, r) for r in resources)
+                for token in verdict.tokens
             )
             if verdict.coupled and channel.id == verdict.channel:
                 return any(overlaps)
@@ -373,16 +379,23 @@ class EvidenceChecker:
                 return True
         return verdict.coupled
 
+    def _list_reached_resources(self, verdict: VerdictRow, token: int, channel_index: int) -> tuple[str, ...]:
+        """Return the channel's resources at the time of `token`, if the sender then had one of them."""
+        loops = self._fleets.get_period(self._get_span(verdict.sender, token)[0]).topology.loops
+        receiver = loops[verdict.receiver]
+        resources = receiver.get_channel_resources(receiver.channels[channel_index])
+        return () if set(resources).isdisjoint(loops[verdict.sender].resources) else resources
+
     def _get_span(self, sender_id: str, token: int) -> Interval:
         return self._timeline.token_spans.get((sender_id, token), (0.0, 0.0))
 
     def _has_other_push(self, sender_id: str, token: int, resource: str) -> bool:
         key = sender_id, token, resource
         if key not in self._other_pushes:
-            start, end = self._get_span(sender_id, token)
             self._other_pushes[key] = any(
                 has_overlap(self._timeline.pushes[loop_id], start, end)
-                for loop_id in self._topology.senders_by_resource[resource]
+                for start, end, topology, _ in self._fleets.list_periods(*self._get_span(sender_id, token))
+                for loop_id in topology.senders_by_resource[resource]
                 if loop_id != sender_id
             )
         return self._other_pushes[key]

@@ -6,16 +6,22 @@ import dataclasses
 import math
 import random
 from collections import defaultdict
+from collections.abc import Awaitable
 
 from vantra.coordinator.tasks import wait_for_event
+from vantra.fleet.model import Loop
 from vantra.protocol import messages
 from vantra.protocol.records import VoidReason
 from vantra.protocol.rounds import Experiment
 from vantra.protocol.views import VerdictRow
-from vantra.simulation.run_record import FaultRow
+from vantra.simulation.fleet_timeline import FleetTimeline
+from vantra.simulation.run_record import ChangeRow, FaultRow
 from vantra.simulation.virtual.actuator import AppliedWrite
 from vantra.simulation.virtual.deployment import Deployment, export_verdicts
+from vantra.simulation.virtual.loop_host import LoopHost
+from vantra.store.fleets import FLEET_HEAD_KEY, FleetRepository
 from vantra.store.interface import StoreError
+from vantra.store.mirror import follow_prefix
 
 READ_TIMEOUT_SECONDS = 10.0
 IDLE_READ_INTERVAL_SECONDS = 300.0
@@ -57,14 +63,36 @@ class History:
         self.grants: dict[tuple[str, int], Grant] = {}  # By sender and token.
         self.stops: list[StopEpisode] = []
         self.map_reads: list[list[VerdictRow]] = []  # Each read started after the previous one ended.
+        self.map_read_spans: list[tuple[float, float]] = []
+        self.fleets = FleetTimeline(deployment.scenario.fleet)  # Constant unless `follow_fleet` runs.
+        # Each requested change, with the loop as it requested it.
+        self.fleet_changes: list[tuple[ChangeRow, Loop | None]] = []
+        self.change_steps: list[str] = []  # The step of the protocol at which each was requested.
         self.restore_indexes: set[int] = set()  # Of the first map read after each restore.
         self._deployment = deployment
         self._experiments: dict[str, Experiment] = {}
         self._has_new_result = asyncio.Event()
         deployment.network.message_listeners.append(self._record_message)
         for host in deployment.loops.values():
-            host.plant_client.write_listeners.append(self.writes.append)
-            host.plant_client.read_listeners.append(self._record_reading)
+            self.observe_host(host)
+
+    def observe_host(self, host: LoopHost) -> None:
+        host.plant_client.write_listeners.append(self.writes.append)
+        host.plant_client.read_listeners.append(self._record_reading)
+
+    async def follow_fleet(self) -> None:
+        """Record each fleet at the time when the store puts it in force, until cancelled."""
+        data, version = self._deployment.store.data, 0
+        repository = FleetRepository(data)
+        async for _ in follow_prefix(data, FLEET_HEAD_KEY):
+            if (head := (await repository.load_head())[0]).version != version:
+                version, record = head.version, await repository.load_version(head.version)
+                self.fleets.append_fleet(self._deployment.event_loop.now, record.fleet)
+
+    async def record_map_read(self, read: Awaitable[list[VerdictRow]]) -> None:
+        start = self._deployment.event_loop.now
+        self.map_reads.append(await read)
+        self.map_read_spans.append((start, self._deployment.event_loop.now))
 
     async def read_maps(self, rng: random.Random) -> None:
         """Read the map until cancelled, whenever it may have changed, each time from a random node."""
@@ -75,7 +103,7 @@ class History:
             with contextlib.suppress(StoreError, TimeoutError):
                 async with asyncio.timeout(READ_TIMEOUT_SECONDS):
                     node = rng.choice(deployment.nodes)
-                    self.map_reads.append(await deployment.send_request(node, export_verdicts))
+                    await self.record_map_read(deployment.send_request(node, export_verdicts))
 
     def _record_reading(self, loop_id: str, readings: dict[str, float | None]) -> None:
         self.readings[loop_id].append((self._deployment.event_loop.now, readings))

@@ -56,14 +56,20 @@ class ScheduleInjector:
             lambda loop_id, message: self._fire_trigger(type(message).__name__, loop_id)
         )
         for host in deployment.loops.values():
-            host.plant_client.write_listeners.append(self._observe_write)
+            self.observe_host(host)
+
+    def observe_host(self, host: LoopHost) -> None:
+        host.plant_client.write_listeners.append(self._observe_write)
+
+    def has_fault(self, host_id: str) -> bool:
+        return any(faulty_id == host_id for faulty_id, _ in self._active_faults)
 
     async def inject_fault(self, fault: Fault, start_time: float = 0.0) -> None:
         """Return when `fault` has ended. It is skipped if its trigger does not occur."""
         await asyncio.sleep(start_time + fault.earliest_time - self._event_loop.now)
         if loop_id := await self.wait_for_trigger(fault.trigger):
             await asyncio.sleep(fault.delay_seconds)
-            hosts = self._draw_hosts(fault.target, loop_id)
+            hosts = self.draw_hosts(fault.target, loop_id)
             await asyncio.gather(*(self.inject_on_host(fault, host) for host in hosts))
 
     async def wait_for_trigger(self, trigger: str) -> str | None:
@@ -81,10 +87,12 @@ class ScheduleInjector:
         for future in self._waiters.pop(trigger, ()):
             future.set_result(loop_id)
 
-    def _draw_hosts(self, target: Target, loop_id: str) -> list[Host]:
+    def draw_hosts(self, target: Target, loop_id: str) -> list[Host]:
         deployment = self._deployment
         candidates: list[Host]
         match target:
+            case Target.LOOP if loop_id not in deployment.loops:  # Its tuner has ended since the trigger.
+                return []
             case Target.LOOP:
                 candidates = [deployment.loops[loop_id]]
             case Target.RECEIVER:

@@ -10,7 +10,6 @@ from operator import attrgetter, itemgetter
 import msgspec
 
 from vantra.fleet.model import Loop
-from vantra.fleet.topology import Topology
 from vantra.protocol.views import VerdictRow
 from vantra.simulation.faults.history import History
 from vantra.simulation.faults.injection import MAX_CLOCK_RATE_ERROR, WRITE_FAULTS
@@ -45,7 +44,8 @@ class PromiseChecker:
     def __init__(self, schedule: FaultSchedule, history: History) -> None:
         self.schedule = schedule
         self.history = history
-        self.topology = Topology(schedule.scenario.fleet)
+        self.fleets = history.fleets
+        self.topology = self.fleets.build_widest_topology()
         self.timeline = Timeline(self._list_lasting_actuations(), history.faults)
         self.pulses: dict[tuple[str, int], list[Interval]] = defaultdict(list)  # By sender and token.
         for (sender, token), (start, end) in self.timeline.token_spans.items():
@@ -111,7 +111,7 @@ class PromiseChecker:
             or not self.has_fault([fault.target], REPLACEMENT_KINDS, fault.start, fault.end)
         ]
         timeline = Timeline(self.timeline.rows, faults)
-        checker = EvidenceChecker(self.topology, timeline, RunRecord(faults=faults))
+        checker = EvidenceChecker(self.fleets, timeline, RunRecord(faults=faults))
         for verdict in dict.fromkeys(
             row for rows in self.history.map_reads for row in convert_verdicts(rows)
         ):
@@ -203,14 +203,28 @@ class PromiseChecker:
     def _check_map_reads(self) -> Iterator[Violation]:
         """P3 and P4."""
         latest: dict[tuple[str, str], VerdictRow] = {}
+        spans = self.history.map_read_spans
         for index, rows in enumerate(self.history.map_reads):
             current = {(row.sender, row.receiver): row for row in rows}
+            interval = spans[max(index - 1, 0)][0], spans[index][1]
+            changed_ids = self.fleets.list_reconfigured_loops(*interval)
             for pair, earlier in () if index in self.history.restore_indexes else latest.items():
                 if (row := current.get(pair)) is None:
-                    yield Violation("lost_verdict", f"{pair} is missing from read {index}")
-                elif row != earlier and (row.version <= earlier.version or row.token < earlier.token):
+                    if self._is_candidate_pair(*pair, *interval):
+                        yield Violation("lost_verdict", f"{pair} is missing from read {index}")
+                    continue
+                if row.is_outdated and not changed_ids.isdisjoint(pair):
+                    earlier = msgspec.structs.replace(earlier, is_outdated=True)
+                if row != earlier and (row.version <= earlier.version or row.token < earlier.token):
                     yield Violation("older_verdict", f"read {index} has {row} after {earlier}")
             latest = current
+
+    def _is_candidate_pair(self, sender: str, receiver: str, start: float, end: float) -> bool:
+        """Return whether every fleet in force from `start` to `end` has the pair."""
+        return all(
+            {sender, receiver} <= period.member_ids and sender in period.topology.list_senders(receiver)
+            for period in self.fleets.list_periods(start, end)
+        )
 
     def _check_holds(self) -> Iterator[Violation]:
         """P7. The agent measures caps and rests on its own clock, so they inherit that clock's error."""

@@ -3,15 +3,16 @@
 import math
 from bisect import bisect_right
 from collections.abc import Iterator, Mapping
-from itertools import pairwise
+from itertools import groupby, pairwise
 from operator import itemgetter
 
 from vantra.fleet.model import Channel, Loop
 from vantra.protocol.records import VoidReason
-from vantra.simulation.faults.history import StopEpisode
+from vantra.simulation.faults.history import Grant, StopEpisode
 from vantra.simulation.faults.injection import MAX_CLOCK_RATE_ERROR, READ_FAULTS, WRITE_FAULTS
 from vantra.simulation.faults.invariants import MAX_UNREAD_TRIALS, PromiseChecker, Violation
 from vantra.simulation.faults.schedule import READBACK_KINDS, Kind
+from vantra.simulation.fleet_timeline import FleetPeriod
 from vantra.simulation.timeline import Interval, compute_peak_concurrency, has_overlap
 from vantra.simulation.virtual.actuator import MAX_APPLY_SECONDS, AppliedWrite
 
@@ -55,6 +56,7 @@ class PlantSafetyChecker:
     def __init__(self, promises: PromiseChecker) -> None:
         self._promises = promises
         self._history, self._timeline = promises.history, promises.timeline
+        self._fleets = promises.fleets
         self._loops, self._settings = promises.topology.loops, promises.topology.settings
         self._service_ids = {fault.target for fault in self._history.faults} - self._loops.keys()
 
@@ -69,12 +71,18 @@ class PlantSafetyChecker:
             yield from self._check_push_deadlines(loop)
             yield from self._check_guardrails(loop)
             for stop in self._history.stops:
-                if not stop.resources or not set(stop.resources).isdisjoint(loop.resources):
+                if not stop.resources or all(
+                    set(stop.resources) & set(period.topology.loops[loop.id].resources)
+                    for period in self._fleets.list_periods(stop.requested_at, stop.cleared_at)
+                ):
                     yield from self._check_emergency_stop(loop, stop)
 
-    def _is_connected(self, loop_ids: list[str], start: float, end: float) -> bool:
+    def is_connected(self, loop_ids: list[str], start: float, end: float) -> bool:
         host_ids = {*loop_ids, *self._service_ids}
         return not self._promises.has_fault(host_ids, _CONNECTIVITY_FAULTS, start - RECOVERY_SECONDS, end)
+
+    def _compute_targets(self, loop_id: str, grant: Grant) -> list[dict[str, float]]:
+        return grant.experiment.compute_pulse_values(self._fleets.get_loop(loop_id, grant.times[0]))
 
     def _has_write_fault(self, loop: Loop, start: float, end: float) -> bool:
         """Return whether the timing of the loop's writes was beyond its agent's control."""
@@ -118,7 +126,7 @@ class PlantSafetyChecker:
         for (sender, token), grant in self._history.grants.items():
             if sender != loop.id or not loop.compute_ramp_seconds():
                 continue
-            targets = grant.experiment.compute_pulse_values(loop)
+            targets = self._compute_targets(loop.id, grant)
             writes = [w for w in self._history.writes if w.loop == loop.id and w.actuation.token == token]
             # Unlike `PromiseChecker.pulses`, this has a first step that was overwritten at the same instant.
             first, last = self._timeline.token_spans.get((sender, token), (0.0, 0.0))
@@ -186,8 +194,7 @@ class PlantSafetyChecker:
             grant = self._history.grants.get((loop.id, write.actuation.token or 0))
             if grant is None or end - start >= dwell_seconds:
                 continue
-            experiment = grant.experiment
-            targets = experiment.compute_pulse_values(loop)
+            targets = self._compute_targets(loop.id, grant)
             pulses = self._promises.pulses[loop.id, write.actuation.token or 0]
             is_last_pulse = all(time <= start or time in late_step_times for time, _ in pulses)
             # A step of the ramp back may equal the target of another pulse.
@@ -232,16 +239,35 @@ class PlantSafetyChecker:
 
     def _check_guardrails(self, receiver: Loop) -> Iterator[Violation]:
         """A connected sender starts back within one trial of a bad reading, or of two trials without one."""
-        for channel in receiver.channels:
-            resources = set(receiver.get_channel_resources(channel) if channel.has_guardrail else ())
+        for index in range(len(receiver.channels)):
             for sender in self._loops.values():
-                for start, end in self._timeline.pushes[sender.id] if resources & {*sender.resources} else ():
+                for channel, start, end in self._list_guarded_pushes(sender.id, receiver.id, index):
                     time = self._find_guardrail_violation(receiver, channel, start, end)
                     deadline = time + sender.get_trial_seconds(self._settings) + sender.compute_ramp_seconds()
-                    if end > deadline and self._is_connected([sender.id, receiver.id], time, deadline):
+                    if end > deadline and self.is_connected([sender.id, receiver.id], time, deadline):
                         yield Violation(
                             "guardrail_reaction", f"{sender.id} -> {receiver.id} at {(time, end)}"
                         )
+
+    def _list_guarded_pushes(
+        self, sender_id: str, receiver_id: str, channel_index: int
+    ) -> Iterator[tuple[Channel, float, float]]:
+        """Yield the channel with each part of a push during which its guardrail applied to the sender."""
+
+        def is_guarded(period: FleetPeriod) -> bool:
+            sender, receiver = period.topology.loops[sender_id], period.topology.loops[receiver_id]
+            channel = receiver.channels[channel_index]
+            return (
+                channel.has_guardrail
+                and receiver_id in period.member_ids
+                and not set(sender.resources).isdisjoint(receiver.get_channel_resources(channel))
+            )
+
+        for push in self._timeline.pushes[sender_id]:
+            for has_guardrail, group in groupby(self._fleets.list_periods(*push), is_guarded):
+                if has_guardrail and (periods := list(group)):
+                    channel = periods[0].topology.loops[receiver_id].channels[channel_index]
+                    yield channel, periods[0].start, periods[-1].end
 
     def _find_guardrail_violation(self, receiver: Loop, channel: Channel, start: float, end: float) -> float:
         """Return the first time from `start` on at which the reading is bad or stale."""
@@ -277,7 +303,7 @@ class PlantSafetyChecker:
                 if (
                     deadline < stop.cleared_at
                     and has_overlap(intervals, deadline, stop.cleared_at)
-                    and self._is_connected([loop.id], time, deadline)
+                    and self.is_connected([loop.id], time, deadline)
                 ):
                     yield Violation("emergency_stop", f"{loop.id} is not optimizing after {deadline}")
                     return

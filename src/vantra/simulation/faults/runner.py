@@ -7,6 +7,8 @@ from collections.abc import Awaitable, Sequence
 
 from vantra.protocol.diagnoses import DiagnosisRequest
 from vantra.protocol.sweeps import Sweep, SweepState
+from vantra.simulation.faults.change_faults import ChangeFaults
+from vantra.simulation.faults.change_invariants import ChangeChecker
 from vantra.simulation.faults.history import History
 from vantra.simulation.faults.injection import ScheduleInjector
 from vantra.simulation.faults.invariants import PromiseChecker, Violation
@@ -44,9 +46,10 @@ def run_schedule(schedule: FaultSchedule, *, uses_scripted_detector: bool = Fals
 
 def check_history(schedule: FaultSchedule, history: History, sweep: Sweep) -> ScheduleResult:
     record = RunRecord(convert_verdicts(history.map_reads[-1]), history.actuations, history.faults)
-    score = score_run(schedule.scenario, record)
+    score = score_run(schedule.scenario, record, history.fleets)
     promises = PromiseChecker(schedule, history)
     violations = [*promises.find_violations(score), *PlantSafetyChecker(promises).find_violations()]
+    violations += ChangeChecker(promises).find_violations()
     violations += [Violation(*row) for row in history.safety_violations]
     if sweep.state is not SweepState.COMPLETED:
         violations.append(Violation("unfinished_sweep", str(sweep.progress)))
@@ -58,6 +61,9 @@ def check_history(schedule: FaultSchedule, history: History, sweep: Sweep) -> Sc
 async def _run_sweep(schedule: FaultSchedule, deployment: Deployment, history: History) -> Sweep:
     await deployment.start_hosts()
     injector = ScheduleInjector(deployment, history, schedule.seed)
+    changes = ChangeFaults(deployment, history, injector, schedule.seed)
+    if schedule.change_faults:
+        changes.start_services()
 
     async def run_with_faults(
         start_sweep: Awaitable[Sweep], faults: Sequence[Fault], start_time: float
@@ -67,6 +73,8 @@ async def _run_sweep(schedule: FaultSchedule, deployment: Deployment, history: H
         async with asyncio.TaskGroup() as injections:
             for fault in faults:
                 injections.create_task(injector.inject_fault(fault, start_time))
+            for change in schedule.change_faults:
+                injections.create_task(changes.inject_change(change))
             sweep = await start_sweep
             if schedule.safety_faults:
                 await SafetyFaults(deployment, history, injector, schedule.seed).run_faults(
@@ -76,6 +84,7 @@ async def _run_sweep(schedule: FaultSchedule, deployment: Deployment, history: H
         await deployment.retry_request(injector.tuner_faults.release_quarantines)
         for host in deployment.loops.values():
             host.kill_watchdog()
+        await changes.wait_until_applied()
         deadline = start_time + MAX_SWEEP_HOURS * 3600
         sweep = await deployment.wait_for_sweep(sweep, deadline)
         await deployment.wait_for_retests(deadline)
@@ -92,5 +101,5 @@ async def _run_sweep(schedule: FaultSchedule, deployment: Deployment, history: H
                 sweep = await run_with_faults(diagnosis, schedule.diagnosis_faults, deployment.event_loop.now)
         reader.cancel()
     deployment.plant.expire_pushes(deployment.event_loop.now)
-    history.map_reads.append(await deployment.retry_request(export_verdicts))
+    await history.record_map_read(deployment.retry_request(export_verdicts))
     return sweep

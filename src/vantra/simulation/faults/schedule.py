@@ -1,6 +1,7 @@
 """Draws a small fleet and a list of faults from one seed."""
 
 import dataclasses
+import math
 import random
 from collections.abc import Sequence
 from enum import StrEnum, auto
@@ -9,8 +10,9 @@ import msgspec
 from msgspec.structs import replace
 
 from vantra.fleet.model import Settings
+from vantra.simulation.churn import Lifetime, copy_loops
 from vantra.simulation.generator import GeneratorOptions, generate_scenario
-from vantra.simulation.scenario import Scenario
+from vantra.simulation.scenario import FleetChange, Scenario
 
 
 class Kind(StrEnum):
@@ -119,6 +121,39 @@ class SafetyFault(msgspec.Struct, frozen=True):
     fraction: float  # From 0 to 1. Scales a delay, or selects a variant.
 
 
+class ChangeKind(StrEnum):
+    """Only `generate_change_schedule` draws them."""
+
+    ADD = auto()
+    REMOVE = auto()  # The tuner ends first.
+    EVICT = auto()  # The loop leaves the fleet first, and its tuner ends later.
+    MOVE = auto()  # To another resource of the same kind.
+    TIGHTEN = auto()  # The range of each parameter.
+    LOOSEN = auto()
+    EDIT = auto()  # A guardrail that is never reached.
+
+
+class Step(StrEnum):
+    """Where in the protocol a change arrives."""
+
+    PULSE = auto()
+    TRAIN = auto()
+    QUARANTINE = auto()  # Of a sender that a fault stops in its pulse.
+    FAILOVER = auto()  # Of a leader that a fault stops during a pulse.
+    ANALYSIS = auto()
+    MESSAGE = auto()  # Any of the assignment's and the lease's.
+
+
+class ChangeFault(msgspec.Struct, frozen=True):
+    """Arrives at the first `step` from `earliest_time` on."""
+
+    kind: ChangeKind
+    step: Step
+    earliest_time: float = 0.0
+    targets_neighbor: bool = False  # Of the loop that is at `step`, instead of that loop.
+    fraction: float = 0.0  # From 0 to 1. Scales the delay within the step.
+
+
 @dataclasses.dataclass(frozen=True)
 class FaultSchedule:
     seed: int
@@ -129,6 +164,8 @@ class FaultSchedule:
     # If there are any, a diagnosis of all couplings follows the sweep. Their times count from its start.
     diagnosis_faults: tuple[Fault, ...] = ()
     safety_faults: tuple[SafetyFault, ...] = ()
+    # The loops that the scenario's `changes` add are spares, which only these add.
+    change_faults: tuple[ChangeFault, ...] = ()
 
 
 def generate_schedule(seed: int) -> FaultSchedule:
@@ -152,6 +189,41 @@ def generate_readback_schedule(seed: int) -> FaultSchedule:
     times = [fault.earliest_time for fault in rng.choices(schedule.faults, k=rng.randint(3, 8))]
     faults = (*schedule.faults, *(_generate_fault(READBACK_KINDS, time, rng) for time in times))
     return dataclasses.replace(schedule, scenario=dataclasses.replace(scenario, plant=plant), faults=faults)
+
+
+def generate_change_schedule(seed: int) -> FaultSchedule:
+    """Add fleet changes to the sweep of `generate_schedule`. A restore would roll them back."""
+    schedule, rng = generate_schedule(seed), random.Random(f"{seed}/fleet changes")
+    settings = schedule.scenario.fleet.settings
+    round_seconds = settings.max_hold_seconds + settings.min_rest_seconds
+    changes: list[ChangeFault] = []
+    for _ in range(rng.randint(2, 6)):  # In bursts, so that a change may find another one pending.
+        time, step = rng.uniform(0, 4 * round_seconds), rng.choice(list(Step))
+        changes += [
+            ChangeFault(rng.choice(list(ChangeKind)), step, time, rng.random() < 0.4, rng.random())
+            for _ in range(rng.randint(1, 3))
+        ]
+    spare_count = sum(change.kind is ChangeKind.ADD for change in changes)
+    return dataclasses.replace(
+        schedule,
+        scenario=add_spare_loops(schedule.scenario, spare_count, rng),
+        faults=tuple(fault for fault in schedule.faults if fault.kind is not Kind.RESTORE),
+        diagnosis_faults=(),
+        change_faults=tuple(changes),
+    )
+
+
+def add_spare_loops(scenario: Scenario, count: int, rng: random.Random) -> Scenario:
+    """Copy `count` loops. Two tuners that move a guardrail's channel would exceed it while they explore."""
+    guardrails = {(x.id, c.id) for x in scenario.fleet.loops for c in x.channels if c.has_guardrail}
+    guarded_ids = {x.sender for x in scenario.plant.couplings if (x.receiver, x.channel) in guardrails}
+    lifetimes = {loop.id: [Lifetime(loop.id, -math.inf, math.inf)] for loop in scenario.fleet.loops}
+    additions = []
+    for loop_id in rng.choices(sorted(lifetimes.keys() - guarded_ids), k=count):
+        lifetimes[loop_id].append(Lifetime(f"{loop_id}.{len(lifetimes[loop_id])}", 0.0, math.inf))
+        additions.append(FleetChange(0.0, "add", lifetimes[loop_id][-1].loop_id))
+    scenario = copy_loops(scenario, lifetimes)
+    return dataclasses.replace(scenario, plant=replace(scenario.plant, changes=tuple(additions)))
 
 
 def generate_safety_schedule(seed: int) -> FaultSchedule:

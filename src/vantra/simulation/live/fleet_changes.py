@@ -13,7 +13,7 @@ from vantra.clock import Clock, sleep_for
 from vantra.fleet.model import Fleet
 from vantra.protocol.sweeps import ConflictError
 from vantra.protocol.views import FleetUpdate
-from vantra.simulation.change_operator import RELEASE_REASON
+from vantra.simulation.fleet_editor import RELEASE_REASON
 from vantra.simulation.live.plant_group import PlantGroup
 
 # Real seconds.

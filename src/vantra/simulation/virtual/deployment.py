@@ -203,7 +203,10 @@ class Deployment:
             absent_ids = (await node.sweeps.repository.load_absences()).keys()
             sweep = (await node.sweeps.get_status()).sweep
             is_active = sweep is not None and not sweep.state.is_finished
-            return is_active or not absent_ids <= self.scenario.plant.unavailable_loops.keys()
+            return (
+                is_active
+                or not absent_ids & self.loops.keys() <= self.scenario.plant.unavailable_loops.keys()
+            )
 
         while self.event_loop.now < deadline and await self.retry_request(has_pending_retest):
             await asyncio.sleep(POLL_SECONDS)

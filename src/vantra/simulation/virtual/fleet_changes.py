@@ -11,9 +11,9 @@ from vantra.protocol.views import FleetUpdate
 from vantra.simulation.change_operator import (
     CLOSE_TIMEOUT_SECONDS,
     RECONNECTION_TIMEOUT_SECONDS,
-    RELEASE_REASON,
     ChangeOperator,
 )
+from vantra.simulation.fleet_editor import RELEASE_REASON
 from vantra.simulation.virtual.deployment import Deployment
 
 ACTOR = "simulation"
@@ -65,10 +65,10 @@ class VirtualTuners:
         deployment.create_loop_host(loop_id).start_process()
 
     async def end_tuner(self, loop_id: str) -> None:
-        deployment, host = self._deployment, self._deployment.loops[loop_id]
+        deployment = self._deployment
         while self._has_fault(loop_id):
             await asyncio.sleep(POLL_SECONDS)
-        del deployment.loops[loop_id]  # No further fault targets it.
+        host = deployment.loops.pop(loop_id)  # No further fault targets it.
         await self._wait_until(lambda: host.agent and host.agent.is_connected, RECONNECTION_TIMEOUT_SECONDS)
         host.request_termination()
         await self._wait_until(lambda: host.has_terminated, CLOSE_TIMEOUT_SECONDS)
