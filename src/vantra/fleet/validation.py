@@ -18,6 +18,10 @@ MAX_LOCKS_PER_LOOP = 32
 # and one probe of a sender. Both limits count a sender once per shared resource.
 MAX_SENDERS_PER_RECEIVER = 2_000
 MAX_TESTS_PER_RECEIVER = 30_000
+# The tests of all receivers, with every default probe. Planning takes about 110 bytes for each, and a node
+# has 8 GB. A fleet above 50,000 loops has larger nodes; typical loops have 300 tests each.
+MAX_FLEET_TESTS = 50_000_000
+MAX_MEAN_TESTS_PER_LOOP = 1_000
 MAX_CHANNELS_PER_LOOP = 32
 MAX_PARAMETERS_PER_LOOP = 64
 MAX_PROBES_PER_LOOP = 16
@@ -49,6 +53,7 @@ def validate_fleet(fleet: Fleet) -> None:
     raise_problems(_find_size_problems(fleet))
     validate_values(fleet)
     raise_problems(_find_receiver_size_problems(fleet))
+    raise_problems(_find_test_count_problems(fleet))
 
 
 def validate_values(fleet: Fleet) -> None:
@@ -101,6 +106,26 @@ def _find_receiver_size_problems(fleet: Fleet) -> Iterator[str]:
         ):
             if count > limit:
                 yield f"loop {loop.id!r}: " + _format_violation(field, count, f"the limit is {limit}")
+
+
+def _find_test_count_problems(fleet: Fleet) -> Iterator[str]:
+    probe_counts, channel_counts, test_counts = Counter[str](), Counter[str](), Counter[str]()
+    for loop in fleet.loops:
+        probe_count = loop.probe_count
+        for resource in loop.resources:
+            probe_counts[resource] += probe_count
+        for channel in loop.channels:
+            for resource in loop.get_channel_resources(channel):
+                channel_counts[resource] += 1
+                test_counts[resource] -= probe_count  # A loop's probes do not test its own channels.
+    test_counts.update({x: count * probe_counts[x] for x, count in channel_counts.items()})
+    if test_counts.total() > (limit := max(MAX_FLEET_TESTS, MAX_MEAN_TESTS_PER_LOOP * len(fleet.loops))):
+        [(resource, count)] = test_counts.most_common(1)
+        yield (
+            f"the fleet has {test_counts.total():,} tests of a channel by a probe: the limit is {limit:,}. "
+            f"Resource {format_value(resource)} has the most, {count:,}: declare fewer probes for its loops, "
+            "or list it in the resources of fewer channels"
+        )
 
 
 def _find_value_problems(fleet: Fleet) -> Iterator[str]:
