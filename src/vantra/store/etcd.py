@@ -8,6 +8,7 @@ import asyncio
 import ssl
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Mapping, Sequence
 from contextlib import aclosing, suppress
+from functools import partial
 from typing import TypeVar
 
 import aiohttp
@@ -248,14 +249,16 @@ class EtcdStore:
         async with slots:
             while True:
                 endpoint = router.choose_endpoint(await self._selector.get_endpoint(deadline))
-                minimum_revision = self._selector.highest_revision
+                minimum_revision, sent_at = self._selector.highest_revision, loop.time()
+                is_slow = partial(self._selector.is_store_slow, endpoint, sent_at)
                 try:
                     async with self._selector.abort_on_change(endpoint, is_idempotent=is_idempotent):
                         with router.track_request(endpoint):
                             reply = await gateway.send_request(
-                                endpoint, method, request, reply_type, timeout_seconds
+                                endpoint, method, request, reply_type, timeout_seconds, is_slow
                             )
                     self._selector.record_header(endpoint, reply.header, minimum_revision)
+                    self._selector.latencies.record_answer(sent_at)
                     return reply
                 except RequestAbortedError:
                     if loop.time() >= deadline or not is_idempotent:

@@ -1,9 +1,8 @@
 """Single requests to etcd's JSON gateway, with typed errors."""
 
-import asyncio
 import re
 import ssl
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from http import HTTPStatus
 from typing import TypeVar
 
@@ -11,6 +10,7 @@ import aiohttp
 import msgspec
 
 from vantra.store.etcd_connector import PacedConnector
+from vantra.store.etcd_latency import MAX_SLOW_SECONDS, limit_duration
 from vantra.store.interface import (
     CompactedError,
     FutureRevisionError,
@@ -99,11 +99,16 @@ class EtcdGateway:
         request: object,
         reply_type: type[Reply],
         timeout_seconds: float = REQUEST_TIMEOUT_SECONDS,
+        is_store_slow: Callable[[], bool] | None = None,
     ) -> Reply:
-        """Send `request` once. `timeout_seconds` bounds each wait for data, not the whole transfer."""
+        """Send `request` once. `timeout_seconds` bounds each wait for data, not the whole transfer.
+
+        While `is_store_slow` returns True, the wait for the response continues.
+        """
+        read_seconds = max(timeout_seconds, MAX_SLOW_SECONDS) if is_store_slow else timeout_seconds
         try:
-            async with asyncio.timeout(timeout_seconds):
-                response = await self.open_response(endpoint, method, request, timeout_seconds)
+            async with limit_duration(timeout_seconds, is_store_slow or (lambda: False)):
+                response = await self.open_response(endpoint, method, request, read_seconds)
             async with response:
                 body = await response.read()
             if response.status == 200:

@@ -65,16 +65,20 @@ class RequestRouter:
             self._comparison = asyncio.create_task(self._compare_members(endpoint, candidate))
 
     async def _compare_members(self, endpoint: str, candidate: str) -> None:
+        started_at = asyncio.get_running_loop().time()
         current, other = (asyncio.create_task(self._is_answered(x)) for x in (endpoint, candidate))
         try:
             await asyncio.wait([current, other], return_when=asyncio.FIRST_COMPLETED)
             if other.done() and other.result():
+                is_fast = asyncio.get_running_loop().time() - started_at < SILENCE_SECONDS
                 await asyncio.wait([current], timeout=MIN_ADVANTAGE_SECONDS)
                 if not current.done():
                     self._alternative = candidate
                     self._expires_at = asyncio.get_running_loop().time() + REROUTE_SECONDS
+                    if not is_fast:  # It has waited for an election, or is slow too and would gain nothing.
+                        other = asyncio.create_task(self._is_answered(candidate))
                     await asyncio.wait([current], timeout=SILENCE_SECONDS)
-                    if not current.done():
+                    if not current.done() and other.done() and other.result():
                         self._abort_reads(endpoint)
             # Cancelling a request would close its connection, and the next would need a handshake.
             await asyncio.wait([current, other], timeout=SLOW_REQUEST_SECONDS)

@@ -2,10 +2,13 @@
 
 import asyncio
 import logging
+import math
 from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import asynccontextmanager, suppress
+from functools import partial
 
 from vantra.store.etcd_gateway import EtcdGateway, HeaderReply, ReplyHeader
+from vantra.store.etcd_latency import MAX_SLOW_SECONDS, LatencyTracker
 from vantra.store.etcd_routing import RequestRouter
 from vantra.store.interface import StoreAccessError, StoreError, StoreUnavailableError
 
@@ -22,9 +25,17 @@ class RequestAbortedError(StoreUnavailableError):
     """The selected member or its leader changed during a request."""
 
 
-async def probe_member(gateway: EtcdGateway, endpoint: str, key: bytes = b"\0") -> ReplyHeader:
+async def probe_member(
+    gateway: EtcdGateway,
+    endpoint: str,
+    key: bytes = b"\0",
+    timeout_seconds: float = PROBE_TIMEOUT_SECONDS,
+    is_store_slow: Callable[[], bool] | None = None,
+) -> ReplyHeader:
     """Return the header of a linearizable read, which only a current member with a quorum answers."""
-    reply = await gateway.send_request(endpoint, "kv/range", {"key": key}, HeaderReply, PROBE_TIMEOUT_SECONDS)
+    reply = await gateway.send_request(
+        endpoint, "kv/range", {"key": key}, HeaderReply, timeout_seconds, is_store_slow
+    )
     return reply.header
 
 
@@ -41,6 +52,7 @@ class EndpointSelector:
         if not endpoints:
             raise ValueError("endpoints must contain at least one etcd URL")
         self.highest_revision = 0
+        self.latencies = LatencyTracker()
         self.change_callbacks: set[Callable[[], None]] = set()
         self._raft_term = 0
         self._cluster_id = 0
@@ -57,13 +69,16 @@ class EndpointSelector:
         self._has_selection = asyncio.Event()
         self._needs_selection = asyncio.Event()
         self._errors: dict[str, str] = {}
+        self._failure_times: dict[str, float] = {}  # By endpoint.
+        self._probe_times: dict[str, float] = {}  # By endpoint: when its pending probe was sent.
         self._denials: dict[str, str] = {}  # By endpoint, until it answers.
         self._monitors: list[asyncio.Task[None]] = []
 
     async def get_endpoint(self, deadline: float) -> str:
         """Return the selected endpoint, waiting until event-loop time `deadline` if there is none."""
         if not self._monitors:
-            self._monitors = [asyncio.create_task(self._monitor_member(item)) for item in self._endpoints]
+            jobs = self._monitor_member, self._wait_for_slow_member
+            self._monitors = [asyncio.create_task(job(x)) for job in jobs for x in self._endpoints]
         while self._selected is None:
             try:
                 async with asyncio.timeout_at(deadline):
@@ -82,7 +97,13 @@ class EndpointSelector:
         return StoreAccessError(f"authentication with etcd failed: {'; '.join(self._denials.values())}")
 
     async def probe_first_endpoint(self) -> None:
-        await probe_member(self._gateway, self._endpoints[0], self._probe_key)
+        is_slow = partial(self.latencies.is_store_slow, asyncio.get_running_loop().time())
+        await probe_member(self._gateway, self._endpoints[0], self._probe_key, is_store_slow=is_slow)
+
+    def is_store_slow(self, endpoint: str, sent_at: float) -> bool:
+        """Return whether a late request should continue, because no repetition would be faster."""
+        has_failed = self._failure_times.get(endpoint, -math.inf) > sent_at
+        return not has_failed and self.latencies.is_store_slow(sent_at)
 
     @asynccontextmanager
     async def abort_on_change(self, endpoint: str, *, is_idempotent: bool) -> AsyncIterator[None]:
@@ -105,6 +126,7 @@ class EndpointSelector:
 
     def report_failure(self, endpoint: str, error: Exception) -> None:
         self._errors[endpoint] = str(error)
+        self._failure_times[endpoint] = asyncio.get_running_loop().time()
         if isinstance(error, StoreAccessError):
             if endpoint not in self._denials:
                 logger.error("Authentication with etcd failed: %s", error)
@@ -165,19 +187,41 @@ class EndpointSelector:
         if not is_preferred:
             await asyncio.sleep(RETRY_SECONDS)
         while True:
-            if is_preferred or self._selected in (None, endpoint):
-                minimum_revision = self.highest_revision
+            now = asyncio.get_running_loop().time()
+            # If the selected member is late, the others show whether the whole store is.
+            is_late = now - self._probe_times.get(self._selected or "", now) > PROBE_INTERVAL_SECONDS
+            if is_preferred or is_late or self._selected in (None, endpoint):
+                self._probe_times[endpoint] = now
                 try:
-                    header = await probe_member(self._gateway, endpoint, self._probe_key)
-                    self.record_header(endpoint, header, minimum_revision)
+                    await self._send_probe(endpoint, PROBE_TIMEOUT_SECONDS)
                 except StoreError as error:
                     self.report_failure(endpoint, error)
                 else:
                     if self._selected is None or (is_preferred and self._selected != endpoint):
                         self._set_endpoint(endpoint)
+                del self._probe_times[endpoint]
             if self._selected is None:
                 await asyncio.sleep(RETRY_SECONDS)
             else:
                 with suppress(TimeoutError):
                     async with asyncio.timeout(PROBE_INTERVAL_SECONDS):
                         await self._needs_selection.wait()
+
+    async def _wait_for_slow_member(self, endpoint: str) -> None:
+        """Select a member whose probes all time out, if no other is faster. Its answer extends them."""
+        while True:
+            await asyncio.sleep(PROBE_TIMEOUT_SECONDS)
+            if self._selected is None:
+                with suppress(StoreError):
+                    await self._send_probe(endpoint, MAX_SLOW_SECONDS)
+                    if self._selected is None:
+                        self._set_endpoint(endpoint)
+            else:
+                await self._needs_selection.wait()
+
+    async def _send_probe(self, endpoint: str, timeout_seconds: float) -> None:
+        minimum_revision, sent_at = self.highest_revision, asyncio.get_running_loop().time()
+        is_slow = partial(self.latencies.is_store_slow, sent_at)
+        header = await probe_member(self._gateway, endpoint, self._probe_key, timeout_seconds, is_slow)
+        self.record_header(endpoint, header, minimum_revision)
+        self.latencies.record_answer(sent_at)

@@ -11,7 +11,7 @@ from vantra.cluster.errors import ClusterError
 from vantra.cluster.etcd.binary import is_supported_version
 from vantra.store.etcd import RETRY_TIMEOUT_SECONDS
 from vantra.store.etcd_gateway import EtcdGateway, HeaderReply
-from vantra.store.etcd_selector import probe_member
+from vantra.store.etcd_selector import PROBE_TIMEOUT_SECONDS, probe_member
 from vantra.store.interface import StoreError
 
 DEFRAGMENTATION_TIMEOUT_SECONDS = 600.0
@@ -87,9 +87,9 @@ class MemberClient:
         self._gateway = gateway
         self.endpoint = endpoint.rstrip("/")
 
-    async def has_quorum(self) -> bool:
+    async def has_quorum(self, timeout_seconds: float = PROBE_TIMEOUT_SECONDS) -> bool:
         try:
-            await probe_member(self._gateway, self.endpoint)
+            await probe_member(self._gateway, self.endpoint, timeout_seconds=timeout_seconds)
         except StoreError:
             return False
         return True
@@ -164,8 +164,10 @@ class MemberClient:
         await self._gateway.send_request(self.endpoint, method, request, dict)
 
 
-async def find_quorum_member(clients: Sequence[MemberClient]) -> MemberClient | None:
-    results = await asyncio.gather(*(client.has_quorum() for client in clients))
+async def find_quorum_member(
+    clients: Sequence[MemberClient], timeout_seconds: float = PROBE_TIMEOUT_SECONDS
+) -> MemberClient | None:
+    results = await asyncio.gather(*(client.has_quorum(timeout_seconds) for client in clients))
     return clients[results.index(True)] if any(results) else None
 
 

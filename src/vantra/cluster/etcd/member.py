@@ -60,6 +60,8 @@ from vantra.store.interface import StoreError
 POLL_SECONDS = 0.2
 RESTART_DELAY_SECONDS = 1.0
 LAG_CHECK_SECONDS = 1.0
+# A member lags only behind a peer that answers this fast. On slow disks, all members answer late at times.
+FAST_PEER_SECONDS = 0.5
 # A member reports its membership only after this time without a quorum, when it has replayed its log.
 ELECTION_TIMEOUT_SECONDS = 5.0
 # A disk counts as damaged after this many consecutive errors of etcd, each within the stable uptime.
@@ -336,7 +338,7 @@ class MemberSupervisor:
             # The second local read excludes an election that ended between the first two reads.
             if (
                 await self._client.has_quorum()
-                or not await find_quorum_member(self._peers)
+                or not await find_quorum_member(self._peers, FAST_PEER_SECONDS)
                 or await self._client.has_quorum()
             ):
                 delay_seconds = LAG_CHECK_SECONDS
