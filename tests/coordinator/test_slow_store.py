@@ -79,6 +79,21 @@ async def test_slow_store_grants_no_guarded_push(cluster):
     assert sender.list_messages(LeaseDenied) and not sender.list_messages(LeaseGranted)
 
 
+@run_on_cluster
+async def test_slow_period_ends_only_when_all_recent_answers_are_timely(cluster):
+    await cluster.start_fleet()
+    slow_down_store(cluster)
+    await asyncio.sleep(10)
+    cluster.links[0].latency_range = (0.8, 2.7)
+    for _ in range(600):
+        await asyncio.sleep(0.1)
+        assert cluster.nodes[0].is_ready and not cluster.nodes[0].election.can_publish
+    for link in cluster.links.values():
+        link.latency_range = (0.001, 0.01)
+    await asyncio.sleep(8)
+    assert all(node.election.can_publish for node in cluster.nodes.values())
+
+
 @pytest.mark.parametrize("reaches_peers", [True, False])
 @run_on_cluster
 async def test_node_that_is_slow_alone_ends_its_sessions_once(cluster, reaches_peers):

@@ -189,10 +189,10 @@ def test_size_limits_are_enforced(loop_count, resource_count, message):
 def test_every_default_probe_counts_toward_the_tests_of_the_fleet():
     parameters = {f"p{index}": {"low": 0, "neutral": 1, "high": 2} for index in range(64)}
     fields = {"parameters": parameters, "channels": [{"id": f"c{index}"} for index in range(32)]}
-    assert parse_fleet(encode_uniform_fleet(228, **fields)).loops[0].probe_count == 30
-    with expect_error(f"has {229 * 228 * 32 * 30:,} tests of a channel by a probe: the limit is 50,000,000"):
-        parse_fleet(encode_uniform_fleet(229, **fields))
-    parse_fleet(encode_uniform_fleet(229, probes=[{"p0": "high"}, {"p0": "low"}], **fields))
+    assert parse_fleet(encode_uniform_fleet(177, **fields)).loops[0].probe_count == 30
+    with expect_error(f"has {178 * 177 * 32 * 30:,} tests of a channel by a probe: the limit is 30,000,000"):
+        parse_fleet(encode_uniform_fleet(178, **fields))
+    parse_fleet(encode_uniform_fleet(178, probes=[{"p0": "high"}, {"p0": "low"}], **fields))
 
 
 @pytest.mark.parametrize("trial_seconds", [-1, "fast"])

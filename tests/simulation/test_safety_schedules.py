@@ -89,8 +89,8 @@ def test_check_fails_only_without_its_guard(monkeypatch, name):
     with monkeypatch.context() as context:
         for patch in patches:
             context.setattr(*patch)
-        # Whether a fault does harm depends on the plan.
-        failing_seeds = (x for x in range(5) if name.partition("/")[0] in collect_failed_checks(faults, x))
+        # Whether a fault does harm depends on the plan. For some guards, it does with 3 of 10 seeds.
+        failing_seeds = (x for x in range(20) if name.partition("/")[0] in collect_failed_checks(faults, x))
         failing_seed = next(failing_seeds, None)
     assert failing_seed is not None
     for seed in sorted({0, 1, failing_seed}):

@@ -105,11 +105,16 @@ class QuorumMonitor(Observable[[]]):
         now, seconds = asyncio.get_running_loop().time(), self.timeout_seconds
         # One failure proves nothing: a pause of this process also makes a request time out.
         is_unproven = self.failure_count < 2
-        is_responsive = now - self._timely_at < seconds or (self.is_responsive and is_unproven)
+        is_timely = now - self._timely_at < seconds or (self.is_responsive and is_unproven)
         slow_seconds = seconds * (1 if self._failed_at > self._answered_at else SLOW_TIMEOUT_FACTOR)
-        has_quorum = is_responsive or (
-            now - self._shared_at < seconds and now - self._answered_at < slow_seconds
+        is_shared = now - self._shared_at < seconds and now - self._answered_at < slow_seconds
+        # A few timely answers do not end a slow period: the other nodes' alarms may still be late.
+        is_slow = (
+            self.has_quorum
+            and not self.is_responsive
+            and self.compute_latency() > FIRST_TIMEOUT_SHARE * seconds
         )
+        has_quorum, is_responsive = is_timely or is_shared, is_timely and not is_slow
         state = has_quorum, is_responsive, is_store_full
         if state != (self.has_quorum, self.is_responsive, self.is_store_full):
             self.has_quorum, self.is_responsive, self.is_store_full = state

@@ -155,9 +155,11 @@ class StopConfirmations:
             self._local_stops.delete_file(name)
 
     async def read_confirmed_loops(self, stop_id: str) -> set[str]:
-        names = await self._repository.read_confirmations(stop_id)
-        # A replacement process cannot confirm for a predecessor whose lease is still open.
-        senders = await self._repository.read_names(SENDER_LOCK_PREFIX)
+        # A replacement process cannot confirm for a predecessor whose lease is still open. No lease is
+        # granted during the stop, so the order of the reads does not matter.
+        names, senders = await asyncio.gather(
+            self._repository.read_confirmations(stop_id), self._repository.read_names(SENDER_LOCK_PREFIX)
+        )
         return self._select_loops(names, self._presence.list_process_ids) - senders
 
     def list_confirmed_loops(self, stop_id: str) -> set[str]:
