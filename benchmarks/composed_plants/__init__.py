@@ -1,0 +1,1 @@
+"""Sweeps of plants that are composed at random from physical blocks."""
