@@ -8,6 +8,7 @@ from unittest.mock import patch
 
 import msgspec
 
+from vantra.coordinator.fleet_registry import FleetVersion
 from vantra.coordinator.round_feed import ActiveRound
 from vantra.coordinator.sweeps.context import SweepContext
 from vantra.coordinator.sweeps.rounds import SweepRounds
@@ -29,8 +30,10 @@ def main() -> None:
     (directory / "scenario").symlink_to(arguments.scenario_directory.resolve())
     save_round = SweepRounds.save_round
 
-    async def record_plan(rounds: SweepRounds, context: SweepContext, plan: RoundPlan) -> ActiveRound:
-        active_round = await save_round(rounds, context, plan)
+    async def record_plan(
+        rounds: SweepRounds, context: SweepContext, plan: RoundPlan, fleet: FleetVersion
+    ) -> ActiveRound:
+        active_round = await save_round(rounds, context, plan, fleet)
         with (directory / "plans.jsonl").open("ab") as file:
             file.write(msgspec.json.encode({"plan": plan}) + b"\n")
         return active_round

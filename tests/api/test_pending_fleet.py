@@ -9,13 +9,13 @@ import pytest
 from tests.api.sample_map import FLEET
 from tests.api.test_commands import run_command  # noqa: F401
 from vantra.api.errors import ApiError
-from vantra.coordinator.sweeps.fleet_change import FleetChange
+from vantra.coordinator.sweeps.fleet_change import FleetActivator
 
 
 @pytest.fixture(autouse=True)
 def delay_activation(monkeypatch):
-    """Keep each version pending, as a quarantine does."""
-    monkeypatch.setattr(FleetChange, "activate_version", lambda *_: asyncio.Event().wait())
+    """Keep each version pending, as the lack of a leader does."""
+    monkeypatch.setattr(FleetActivator, "_examine_queue", lambda *_: asyncio.Event().wait())
     monkeypatch.setattr("vantra.coordinator.fleet_registry.ACTIVATION_TIMEOUT_SECONDS", 0.01)
 
 
@@ -26,7 +26,7 @@ def build_fleet(high):
 
 
 async def load_pending_high(server):
-    return (await server.coordinator.fleets.repository.load_pending()).loops[0].parameters["setpoint"].high
+    return (await server.coordinator.fleets.load_newest_fleet()).loops[0].parameters["setpoint"].high
 
 
 async def test_previous_file_withdraws_a_pending_version(server, run_command, tmp_path):  # noqa: F811

@@ -19,7 +19,7 @@ def test_nodes_share_a_change_and_skip_receivers_that_have_changed_since(monkeyp
     async def share_changes(node):
         entries = await node.store.get_many([DEMAND_PREFIX + x for x in LOOP_IDS])
         revisions = {x: entry.revision for x, entry in zip(LOOP_IDS, entries, strict=True)} | {"f": 1}
-        arguments = dict.fromkeys(LOOP_IDS, policies), revisions, False, 0.0, Compare("absent", 0)
+        arguments = 1, dict.fromkeys(LOOP_IDS, policies), revisions, False, 0.0, Compare("absent", 0)
         assert await node.policy_updates.share_changes(*arguments) == ["f"]
         for stored in await node.receivers.load_receivers(list(LOOP_IDS)):
             has_policy = (

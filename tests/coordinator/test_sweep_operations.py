@@ -195,8 +195,9 @@ def test_loops_join_leave_and_change_during_a_sweep():
         update = await harness.call_service("fleets.apply_fleet", build_fleet([changed, b, d]))
         assert (update.difference.added_loops, update.difference.removed_loops) == (("d",), ("c",))
         sweep = await harness.finish_sweep(sweep)
-        assert (sweep.fleet_version, sweep.progress.pair_count) == (update.version, 6)
-        assert set(await harness.read_verdicts()) == {"ab", "ad", "ba", "bd", "da", "db"}
+        assert (sweep.fleet_version, sweep.progress.pair_count) == (update.version, 2)
+        assert set(await harness.read_verdicts()) == {"ab", "ba"}  # The pairs that existed at its start.
+        assert (await harness.finish_sweep()).progress.pair_count == 6
         await harness.assert_complete_map()
         verdict = (await harness.call_service("maps.get_pair", "a", "b")).verdict
         assert verdict.push_values["cap"] in (0.1, 1.9)
@@ -239,7 +240,8 @@ def test_change_between_sweeps_marks_verdicts_outdated_and_keeps_the_archived_co
         archived = await harness.call_service("maps.get_pair", "a", "b", sweep_id=sweep.id)
         assert archived.verdict.push_values["cap"] in (0.0, 2.0)
         assert (await harness.read_pairs(sweep_id=sweep.id))["ca"].status is PairStatus.UNCOUPLED
-        assert len((await harness.store.data.get_range("fleet/version/")).entries) == 2
+        assert len((await harness.store.data.get_range("fleet/version/")).entries) == 1
+        assert len((await harness.store.data.get_range("fleet/delta/")).entries) == 2
 
 
 def test_lowered_budget_ends_the_current_round():

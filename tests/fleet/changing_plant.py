@@ -197,6 +197,8 @@ class ChangingPlant:
             **agent_options,
         ) as agent:
             self.agents[loop_id] = agent
+            while self.loops[loop_id].get("parameters") and "sender" not in self.agents:  # See `get_range`.
+                await asyncio.sleep(1)
             while True:
                 async with agent.trial():
                     values = {

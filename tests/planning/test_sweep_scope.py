@@ -1,10 +1,12 @@
 import pytest
 
 from tests.coordinator.sweep_harness import build_fleet, build_loop
-from vantra.fleet.difference import compute_difference
+from vantra.fleet.difference import build_patch, compute_difference
 from vantra.fleet.model import Channel, Parameter
 from vantra.fleet.topology import Topology
-from vantra.planning.sweeps.scope import compute_fleet_digest, list_changed_pairs, split_components
+from vantra.planning.sweeps.changed_pairs import ChangedPairs
+from vantra.planning.sweeps.scope import compute_fleet_digest, split_components
+from vantra.store.fleet_records import FleetDelta, FleetRecord, apply_deltas
 
 LOOPS = [build_loop("a"), build_loop("b"), build_loop("c", "water"), build_loop("d", "spine")]
 
@@ -33,7 +35,12 @@ def test_components_share_no_constraint(settings, expected):
 )
 def test_fleet_change_reopens_only_the_pairs_that_it_invalidates(fields, expected):
     old, new = build_fleet(LOOPS), build_fleet([build_loop("a", **fields), *LOOPS[1:]])
-    assert list_changed_pairs(Topology(old), Topology(new), compute_difference(old, new)) == expected
+    difference, record, topology = compute_difference(old, new), FleetRecord(old), Topology(old)
+    invalidated_loops = difference.invalidated_senders, difference.invalidated_receivers
+    delta = FleetDelta(2, 1, 100.0, build_patch(difference, new), *invalidated_loops)
+    new_record, new_topology = apply_deltas(record, topology, [delta])
+    pairs = ChangedPairs(1, topology, record, new_topology, new_record, None)
+    assert {x: pairs.list_restarted_senders(x) for x in pairs.receiver_ids} == expected
 
 
 def test_digest_ignores_order_labels_and_number_types_but_not_limits():

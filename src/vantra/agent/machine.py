@@ -28,6 +28,7 @@ from vantra.agent.sampling import Sample, Sampler, list_violations
 from vantra.agent.sender import Sender
 from vantra.agent.trial_reporter import TrialReporter
 from vantra.agent.tuner_state import TunerState
+from vantra.fleet.compatibility import is_harmless_edit
 from vantra.fleet.model import Loop, Settings
 from vantra.protocol import messages
 from vantra.protocol.diagnoses import OPERATION_ROUND_ID
@@ -83,7 +84,7 @@ class AgentMachine:
         self._incarnations: tuple[str, ...] = (incarnation,)
         self._last_known_tokens: dict[str, int] = {}  # As in `Marker`.
         self._lock: LockIdentity | None = None
-        self._known_rounds: dict[int, None] = {}
+        self._known_rounds: dict[int, bool] = {}  # By round id: whether it is cancelled.
         self._epoch = 0
         self._welcome_version = -1
         self._stop_version = 0
@@ -295,7 +296,7 @@ class AgentMachine:
             self._known_rounds.clear()
         previous = context.configuration
         if (
-            replace(welcome.loop, owner=previous.loop.owner, kind=previous.loop.kind) != previous.loop
+            not is_harmless_edit(previous.loop, welcome.loop)
             or welcome.settings.trial_seconds != previous.settings.trial_seconds
         ):
             self.end_holds(VoidReason.CANCELLED)
@@ -331,7 +332,7 @@ class AgentMachine:
         """Return whether the round is new."""
         if round_id in self._known_rounds:
             return False
-        self._known_rounds[round_id] = None
+        self._known_rounds[round_id] = False
         if len(self._known_rounds) > MAX_KNOWN_ROUND_COUNT:
             del self._known_rounds[next(iter(self._known_rounds))]
         return True
@@ -339,15 +340,19 @@ class AgentMachine:
     def _handle_assignment(self, assignment: messages.Assignment) -> None:
         context, round_id = self.context, assignment.round_id
         context.messages.append(messages.RoundReceived(round_id))
-        if not self._register_round(round_id):
+        is_new = self._register_round(round_id)
+        if self._known_rounds[round_id]:
             return
         if not messages.is_valid_assignment(assignment):
             context.warnings.append(f"ignored the invalid assignment of round {round_id}")
             return
+        # After a change of the loop's resources or guardrails, a repeated assignment has other values.
         self.neighbors.add_round(round_id, assignment.neighbor_pushes, assignment.return_seconds)
+        self._sampler.reaction_seconds = assignment.reaction_seconds or self._sampler.reaction_seconds
+        if not is_new:
+            return
         if assignment.report_window and self.reports_trials:
             self.trial_reporter.add_window(round_id, assignment.report_window)
-        self._sampler.reaction_seconds = assignment.reaction_seconds or self._sampler.reaction_seconds
         if context.clock.compute_error(context.now) > context.configuration.settings.trial_seconds / 10:
             context.needs_clock_sync = True
         if assignment.hold is None:
@@ -372,6 +377,7 @@ class AgentMachine:
     def _cancel_round(self, round_id: int) -> None:
         self.context.messages.append(messages.RoundReceived(round_id, is_cancelled=True))
         self._register_round(round_id)
+        self._known_rounds[round_id] = True
         self.neighbors.cancel_round(round_id)
         self.trial_reporter.cancel_round(round_id)
         for hold in self.holds:

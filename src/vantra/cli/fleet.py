@@ -10,7 +10,7 @@ import typer
 from vantra.cli.connection import Session, connect_command
 from vantra.cli.document_size import fit_size_limit
 from vantra.cli.errors import CommandError
-from vantra.cli.output import escape_text, format_sample, print_table
+from vantra.cli.output import escape_text, format_sample, format_time, print_table
 
 MAX_LISTED_RISKS = 5
 
@@ -82,7 +82,7 @@ def _print_difference(update: dict[str, Any]) -> None:
         print(f"No difference to {version}.")
         return
     if update["is_pending"]:
-        print(f"Difference to {version}, which this one replaces:")
+        print(f"Difference to {version}:")
     print("\n".join(map(escape_text, format_difference(difference))))
     print(
         f"\nLoops: {len(difference.added_loops)} added, {len(difference.changed_loops)} changed, "
@@ -92,13 +92,27 @@ def _print_difference(update: dict[str, Any]) -> None:
 
 
 def _print_update(update: dict[str, Any]) -> None:
-    note = " It takes effect once the affected leases have closed." if update["is_pending"] else ""
-    print(f"Saved fleet version {update['version']}.{note}")
+    note = " A part of it is pending; `vantra status` shows it until it takes effect."
+    print(f"Saved fleet version {update['version']}.{note * update['is_pending']}")
+    print_pending_changes(update["pending_changes"])
+
+
+def print_pending_changes(changes: list[dict[str, Any]], count: int = 0) -> None:
+    """`count` is the number of all pending changes, of which `changes` are the first."""
+    if not changes:
+        return
+    print()
+    print_table(
+        ("pending change of", "since", "waits for", "detail"),
+        [(x["loop"] or "the fleet", format_time(x["since"]), x["reason"], x["detail"]) for x in changes],
+    )
+    if count > len(changes):
+        print(f"{count - len(changes)} more changes are pending.")
 
 
 async def show_fleet(
     session: Session,
-    newest: Annotated[bool, typer.Option("--newest", help="Print the pending version, if any.")] = False,
+    newest: Annotated[bool, typer.Option("--newest", help="Include the pending changes.")] = False,
 ) -> None:
     """Print the fleet in force as JSON, which `vantra fleet apply` accepts."""
     indented = json.dumps(await _fetch_fleet(session, newest), indent=2).encode()

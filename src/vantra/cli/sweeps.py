@@ -10,6 +10,7 @@ import typer
 
 from vantra.cli.connection import Session, connect_command
 from vantra.cli.errors import CommandError
+from vantra.cli.fleet import print_pending_changes
 from vantra.cli.held_time import print_held_hours
 from vantra.cli.output import (
     escape_text,
@@ -74,6 +75,8 @@ def _print_status(status: dict[str, Any]) -> None:
         )
     if sweep:
         _print_obstacles(sweep)
+    if pending := status.get("pending_changes"):
+        print_pending_changes(pending["items"], pending["count"])
     if faults := status.get("misbehaving_loops"):
         print()
         print_table(("misbehaving loop", "detail"), faults.items())

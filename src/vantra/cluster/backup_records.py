@@ -5,6 +5,7 @@ from collections.abc import Iterable
 from vantra.cluster.errors import ClusterError
 from vantra.store.chunks import CHUNK_PREFIX
 from vantra.store.codec import StoredFormatError
+from vantra.store.fleet_queue import QueueRepository
 from vantra.store.fleets import FleetRepository
 from vantra.store.interface import Put
 from vantra.store.memory import MemoryStore
@@ -29,11 +30,11 @@ async def verify_essential_records(puts: Iterable[Put]) -> None:
     try:
         await SweepRepository(store).load_control()
         head, _ = await fleets.load_head()
-        versions = {head.version, head.reconciled_version, *await RoundRepository(store).verify_rounds()}
+        versions = {head.version, head.reconciled_version, head.reconciling_version}
+        versions |= await RoundRepository(store).verify_rounds()
         for version in versions - {0}:
             await fleets.load_version(version)
-        if head.pending_version:
-            await fleets.load_pending()
+        await QueueRepository(store).load_queue()
     except StoredFormatError as error:
         raise ClusterError(
             f"a fleet, round or sweep control record is corrupt, "

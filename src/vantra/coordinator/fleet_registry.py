@@ -1,6 +1,7 @@
 """The fleet in force, as every node sees it, and requests to change it."""
 
 import asyncio
+import functools
 from contextlib import aclosing, suppress
 from weakref import WeakValueDictionary
 
@@ -8,26 +9,53 @@ from msgspec.structs import replace
 
 from vantra.coordinator.audit import AuditLog
 from vantra.coordinator.tasks import Observable, RunBlocking, run_inline
-from vantra.fleet.difference import compute_difference
+from vantra.fleet.difference import FleetDifference, build_patch, compute_difference
 from vantra.fleet.model import Fleet
+from vantra.fleet.patch import FleetPatch
 from vantra.fleet.sharing import share_equal_values
 from vantra.fleet.topology import Topology
+from vantra.protocol.fleets import PendingChange, PendingChanges, PendingReason
 from vantra.protocol.sweeps import ConflictError
 from vantra.protocol.views import FleetUpdate
 from vantra.store.codec import SkipCorruptRecord
-from vantra.store.fleets import FLEET_HEAD_KEY, HEAD_CODEC, FleetHead, FleetRecord, FleetRepository
-from vantra.store.interface import CompactedError, Compare, Store, StoreError
+from vantra.store.fleet_queue import QUEUE_STATUS_KEY, FleetQueue, QueueRepository
+from vantra.store.fleet_records import FleetDelta, FleetRecord, apply_deltas
+from vantra.store.fleets import FLEET_HEAD_KEY, FleetHead, FleetRepository
+from vantra.store.interface import Compare, Store, StoreError
 from vantra.store.mirror import CORRUPT_RETRY_SECONDS, RETRY_SECONDS, follow_prefix
 
 ACTIVATION_TIMEOUT_SECONDS = 5.0
+# A change that waits for one of these may take effect within that timeout.
+_BRIEF_REASONS = (PendingReason.LEASE, PendingReason.SETTINGS)
 
 
 class FleetVersion:
-    def __init__(self, version: int, record: FleetRecord) -> None:
+    def __init__(self, version: int, record: FleetRecord, topology: Topology | None = None) -> None:
+        """Without the `topology` of `record`, this is CPU-bound."""
+        if topology is None:
+            record = replace(record, fleet=share_equal_values(record.fleet))
+            topology = Topology(record.fleet, record.unit_changes, record.probe_changes)
         self.version = version
-        self.record = replace(record, fleet=share_equal_values(record.fleet))
-        self.topology = Topology(self.record.fleet, record.unit_changes, record.probe_changes)
-        self.owners = frozenset(loop.owner for loop in self.record.fleet.loops)
+        self.record = record
+        self.topology = topology
+
+    @functools.cached_property
+    def owners(self) -> frozenset[str]:
+        return frozenset(loop.owner for loop in self.record.fleet.loops)
+
+    def has_same_receiver(self, earlier: "FleetVersion", loop_id: str) -> bool:
+        """Return whether the loop's readings mean the same in this version and in `earlier`."""
+        times, earlier_times = self.record.receiver_change_times, earlier.record.receiver_change_times
+        return loop_id in self.topology.loops and times.get(loop_id) == earlier_times.get(loop_id)
+
+    def has_same_sender(self, earlier: "FleetVersion", loop_id: str) -> bool:
+        times, earlier_times = self.record.sender_change_times, earlier.record.sender_change_times
+        return loop_id in self.topology.loops and times.get(loop_id) == earlier_times.get(loop_id)
+
+    def apply_deltas(self, deltas: list[FleetDelta]) -> "FleetVersion":
+        if not deltas:
+            return self
+        return FleetVersion(deltas[-1].version, *apply_deltas(self.record, self.topology, deltas))
 
 
 class FleetRegistry(Observable[[]]):
@@ -36,6 +64,7 @@ class FleetRegistry(Observable[[]]):
     def __init__(self, store: Store, audit: AuditLog, run_blocking: RunBlocking = run_inline) -> None:
         super().__init__()
         self.repository = FleetRepository(store)
+        self.queue = QueueRepository(store)
         self.current = self._empty = FleetVersion(0, FleetRecord(Fleet(resources=(), loops=())))
         self.guard = Compare(FLEET_HEAD_KEY, 0)  # True until the fleet's head record changes.
         self._store = store
@@ -85,71 +114,109 @@ class FleetRegistry(Observable[[]]):
         if (fleet := self._versions.get(version)) is None:
             async with self._load_lock:
                 if (fleet := self._versions.get(version)) is None:
-                    record = await self.repository.load_version(version)
-                    fleet = self._versions[version] = await self._run_blocking(FleetVersion, version, record)
+                    fleet = self._versions[version] = await self._build_version(version)
         return fleet
 
-    async def load_newest_fleet(self) -> Fleet:
-        """Return the pending fleet, or else the one in force."""
-        return (await self._load_newest())[2]
+    async def _build_version(self, version: int) -> FleetVersion:
+        """Start from the last earlier version in memory, if its deltas are still stored."""
+        base = max((x for x in self._versions.values() if x.version < version), key=lambda x: x.version)
+        deltas = await self.repository.load_deltas(base.version, version) if base.version else None
+        if deltas is None:
+            record, deltas = await self.repository.load_snapshot(version)
+            base_version = deltas[0].previous_version if deltas else version
+            base = await self._run_blocking(FleetVersion, base_version, record)
+        return await self._run_blocking(base.apply_deltas, deltas)
 
-    async def _load_newest(self) -> tuple[FleetHead, Compare, Fleet]:
-        while True:
-            head, guard = await self.repository.load_head()
-            current = await self.resolve_head(head, guard)
-            if not head.pending_version:
-                return head, guard, current.record.fleet
-            try:
-                fleet = await self.repository.load_pending()
-            except CompactedError:
-                if (await self.repository.load_head())[1] == guard:
-                    raise
-            else:
-                if (await self.repository.load_head())[1] == guard:
-                    return head, guard, fleet
+    async def load_newest_fleet(self) -> Fleet:
+        """Return the fleet in force with all pending changes."""
+        return (await self._load_newest())[1].fleet
+
+    async def _load_newest(self) -> tuple[FleetQueue, Topology]:
+        queue = await self.queue.load_queue()
+        topology = (await self.resolve_head(queue.head, queue.head_guard)).topology
+        if not (patch := queue.merge_patches()).is_empty:
+            topology = await self._run_blocking(topology.apply_patch, patch)
+        return queue, topology
+
+    async def load_pending_changes(self) -> PendingChanges:
+        status, counter = await self.queue.load_status()
+        if not counter or counter.requested_version <= status.examined_version:
+            return status.changes
+        detail = f"no leader has examined version {counter.requested_version} yet"
+        change = PendingChange(None, PendingReason.LEADER, detail)
+        return PendingChanges(status.changes.count + 1, (*status.changes.items, change))
 
     async def apply_fleet(
         self, fleet: Fleet, dry_run: bool = False, expected_version: int | None = None, actor: str = ""
     ) -> FleetUpdate:
-        """Save the validated `fleet` as the next version, which replaces any pending one.
+        """Save the validated `fleet` as the next version.
 
-        The difference and `expected_version` refer to the newest saved version, pending or not.
-        The first version takes effect at once. The leader activates a later one when the affected leases
-        have closed; the result has `is_pending` if that takes more than `ACTIVATION_TIMEOUT_SECONDS`.
+        The difference and `expected_version` refer to the newest saved version, pending or not. The first
+        version takes effect at once. The leader activates a later one loop by loop; the result has
+        `is_pending` if a part of it must wait, or is not in force within `ACTIVATION_TIMEOUT_SECONDS`.
         """
         while True:
-            head, guard, old_fleet = await self._load_newest()
-            version = max(head.version, head.pending_version)
-            if expected_version not in (None, version):
-                state = ", which is pending" if head.pending_version else ""
+            queue, newest = await self._load_newest()
+            version, is_pending = queue.counter.version, not queue.merge_patches().is_empty
+            if expected_version is not None and not (
+                queue.counter.requested_version <= expected_version <= version
+            ):
+                state = ", which is pending" if is_pending else ""
                 raise ConflictError(
                     f"expected_version is {expected_version}, but the fleet is at version {version}{state}"
                 )
-            difference = await self._run_blocking(compute_difference, old_fleet, fleet)
+            difference = await self._run_blocking(compute_difference, newest.fleet, fleet)
             if dry_run or difference.is_empty:
-                return FleetUpdate(version, difference, bool(head.pending_version))
-            version += 1
-            detail = (
-                f"{len(difference.added_loops)} loops added, {len(difference.removed_loops)} removed, "
-                f"{len(difference.changes)} fields changed"
-            )
-            audit_puts = [self._audit.build_put(actor, "apply_fleet", f"version {version}", detail)]
-            if head.version:
-                revision = await self.repository.save_pending(head, version, fleet, guard, audit_puts)
-            else:
-                revision = await self.repository.activate_version(
-                    head, version, FleetRecord(fleet), [guard], audit_puts
-                )
-            if revision is not None:
-                await self._wait_for_activation(version)
-                return FleetUpdate(version, difference, (await self.load_current()).version < version)
+                return FleetUpdate(version, difference, is_pending)
+            if not queue.head.version:
+                operations = [
+                    self._audit.build_put(
+                        actor, "apply_fleet", "version 1", _summarize_difference(difference)
+                    )
+                ]
+                if await self.repository.activate_version(
+                    queue.head, 1, FleetRecord(fleet), [queue.head_guard], operations
+                ):
+                    await self.load_current()
+                    return FleetUpdate(1, difference)
+            elif update := await self._request_patch(
+                queue, build_patch(difference, fleet), difference, actor
+            ):
+                return update
 
-    async def _wait_for_activation(self, version: int) -> None:
+    async def _request_patch(
+        self, queue: FleetQueue, patch: FleetPatch, difference: FleetDifference, actor: str
+    ) -> FleetUpdate | None:
+        """Return None if another request has been saved since `queue` was read."""
+        version = queue.counter.version + 1
+        put = self._audit.build_put(
+            actor, "apply_fleet", f"version {version}", _summarize_difference(difference)
+        )
+        if not await self.queue.save_request(version, patch, [queue.counter_guard], [put]):
+            return None
+        changes: tuple[PendingChange, ...] = ()
         with suppress(TimeoutError):
             async with (
                 asyncio.timeout(ACTIVATION_TIMEOUT_SECONDS),
-                aclosing(follow_prefix(self._store, FLEET_HEAD_KEY)) as updates,
+                aclosing(follow_prefix(self._store, QUEUE_STATUS_KEY)) as updates,
             ):
-                async for update in updates:
-                    if any(c.value and HEAD_CODEC.decode(c.value).version >= version for c in update.changes):
-                        return
+                async for _ in updates:
+                    queue = await self.queue.load_queue()
+                    if version in queue.requests:
+                        continue
+                    if not queue.pending.overlaps_patch(patch):
+                        await self.resolve_head(queue.head, queue.head_guard)
+                        return FleetUpdate(version, difference)
+                    changes = tuple(
+                        x for x in queue.status.changes.items if not x.loop or x.loop in patch.loops
+                    )
+                    if not any(change.reason in _BRIEF_REASONS for change in changes):
+                        break
+        return FleetUpdate(version, difference, True, changes)
+
+
+def _summarize_difference(difference: FleetDifference) -> str:
+    return (
+        f"{len(difference.added_loops)} loops added, {len(difference.removed_loops)} removed, "
+        f"{len(difference.changes)} fields changed"
+    )

@@ -35,11 +35,16 @@ class Plans:
         return (
             active_round is not None
             and not active_round.is_cancelled
-            and active_round.open_guard.revision > self._election.get_fence(TIMELINE_KEY).revision
+            and active_round.retained_guard.revision > self._election.get_fence(TIMELINE_KEY).revision
+        )
+
+    def may_push(self, round_id: int, experiment_id: str) -> bool:
+        return (
+            self.is_active(round_id) and experiment_id not in self.feed.rounds[round_id].cancelled_experiments
         )
 
     def list_fences(self, round_id: int) -> list[Compare]:
-        """Return compares that are true while an active round stays active, in the known epoch."""
+        """Return compares that are true while nothing more of an active round is cancelled, in this epoch."""
         return [
             self.feed.rounds[round_id].open_guard,
             *map(self._election.get_fence, (EPOCH_KEY, TIMELINE_KEY)),

@@ -25,10 +25,11 @@ class ActiveRound:
         self.fleet = fleet
         self.index = index
         self.cancelled_at: float | None = None
+        self.cancelled_experiments: dict[str, float] = {}  # As in `RoundHeader`.
         self.is_futile = False
         self.is_finished = False
         self.is_closed = asyncio.Event()  # Cancelled or finished.
-        # True until the round is cancelled or finished.
+        # True until the round or another of its experiments is cancelled, or the round is finished.
         self.open_guard = Compare(get_header_key(index.plan.id), revision)
         # True until the round is finished. Observations that arrive later are discarded.
         self.retained_guard = Compare(get_plan_key(index.plan.id), revision)
@@ -37,16 +38,19 @@ class ActiveRound:
     def is_cancelled(self) -> bool:
         return self.cancelled_at is not None
 
+    def get_cancellation_time(self, experiment_id: str) -> float | None:
+        return self.cancelled_experiments.get(experiment_id, self.cancelled_at)
+
 
 class RoundFeed(Observable[[ActiveRound]]):
-    """Listeners get each round when it is added, when it is cancelled and when it is finished."""
+    """Listeners get each round when it is added, cancelled or finished, or an experiment is cancelled."""
 
     def __init__(self, store: Store, fleets: FleetRegistry, run_blocking: RunBlocking = run_inline) -> None:
         super().__init__()
         self.repository = RoundRepository(store)
         self.rounds: dict[int, ActiveRound] = {}
         self._store = store
-        self._fleets = fleets
+        self.fleets = fleets
         self._run_blocking = run_blocking
         self._revision = 0
         self._next_update = asyncio.Event()
@@ -99,10 +103,13 @@ class RoundFeed(Observable[[ActiveRound]]):
             if active_round is None:
                 if (entry := await self.repository.load_plan(round_id)) is None:
                     return
-                fleet = await self._fleets.load_version(header.fleet_version)
+                fleet = await self.fleets.load_version(header.fleet_version)
                 index = await self._run_blocking(RoundIndex, fleet.topology, await decode_plan(entry.value))
                 active_round = self.rounds[round_id] = ActiveRound(fleet, index, entry.revision)
             active_round.cancelled_at, active_round.is_futile = header.cancelled_at, header.is_futile
+            active_round.cancelled_experiments = header.cancelled_experiments
+            if not active_round.is_cancelled:
+                active_round.open_guard = Compare(change.key, change.revision)
         if active_round.is_cancelled or active_round.is_finished:
             active_round.is_closed.set()
         self._notify_listeners(active_round)

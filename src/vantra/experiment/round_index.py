@@ -1,9 +1,12 @@
 """Lookups in a round's plan by loop, resource and experiment."""
 
 from collections import defaultdict
+from collections.abc import Iterable
 
 from msgspec.structs import replace
 
+from vantra.fleet.compatibility import is_harmless_edit
+from vantra.fleet.model import Loop
 from vantra.fleet.topology import Topology
 from vantra.protocol.messages import Assignment
 from vantra.protocol.rounds import Experiment, RoundPlan
@@ -60,24 +63,36 @@ class RoundIndex:
 
     def list_reaching_experiments(self, loop_id: str) -> list[Experiment]:
         """Return the loop's own experiments and those that reach its channels, by start time."""
+        return self.list_experiments_on(self.topology.list_observed_resources(loop_id), loop_id)
+
+    def list_experiments_on(self, resources: Iterable[str], loop_id: str) -> list[Experiment]:
+        """Return the experiments on `resources` and those of the loop, by start time."""
         experiments = {experiment.id: experiment for experiment in self._by_sender.get(loop_id, ())}
-        for resource in self.topology.list_observed_resources(loop_id):
+        for resource in resources:
             for experiment in self._by_resource.get(resource, ()):
                 experiments[experiment.id] = experiment
         return sorted(experiments.values(), key=lambda experiment: experiment.start)
 
-    def list_affected_loops(self) -> list[str]:
-        """Return the loops that have an assignment."""
-        receivers = self.topology.receivers_by_resource
-        return sorted(set(self.holds).union(self.report_windows, *(receivers[x] for x in self._by_resource)))
+    def list_affected_loops(self, current: Topology | None = None) -> list[str]:
+        """Return the loops that have an assignment in the `current` fleet, by default that of the plan."""
+        receivers = (current or self.topology).receivers_by_resource
+        observers = (receivers.get(resource, ()) for resource in self._by_resource)
+        return sorted(set(self.holds).union(self.report_windows, *observers))
 
-    def build_assignment(self, loop_id: str) -> Assignment | None:
-        """Return the loop's part of the round, or None if the round does not affect it."""
-        if loop_id not in self.topology.loops:
+    def build_assignment(self, loop_id: str, current: Loop | None = None) -> Assignment | None:
+        """Return the loop's part of the round, or None if the round does not affect it.
+
+        `current` is its configuration in force. A loop that has joined or changed since the plan only learns
+        when its neighbors push, so that it watches its guardrails then.
+        """
+        planned = self.topology.loops.get(loop_id)
+        if (loop := current or planned) is None:
             return None
+        is_planned = planned is not None and is_harmless_edit(planned, loop)
         own_experiments: list[Experiment] = []
         windows: list[tuple[float, float]] = []
-        experiments = self.list_reaching_experiments(loop_id)
+        resources = sorted({x for channel in loop.channels for x in loop.get_channel_resources(channel)})
+        experiments = self.list_experiments_on(resources, loop_id)
         return_seconds = 0.0
         for experiment in experiments:
             if experiment.sender == loop_id:
@@ -91,12 +106,14 @@ class RoundIndex:
             else:
                 windows.append((experiment.lease_start, end))
         hold, report_window = self.holds.get(loop_id), self.report_windows.get(loop_id)
+        if not is_planned:
+            hold, report_window, own_experiments = None, None, []
         if not (hold or windows or report_window):
             return None
         if hold:  # Only the analysis needs these lists, which can name hundreds of loops.
             hold = replace(hold, covariate_loops=(), unavailable_loops=())
         loops, reaction_seconds = self.topology.loops, None
-        if windows and any(channel.has_guardrail for channel in loops[loop_id].channels):
+        if windows and any(channel.has_guardrail for channel in loop.channels):
             reaction_seconds = min(
                 loops[x.sender].get_trial_seconds(self.topology.settings) for x in experiments
             )

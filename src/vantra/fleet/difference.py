@@ -5,7 +5,8 @@ from typing import Any, Literal
 
 import msgspec
 
-from vantra.fleet.model import Fleet, Loop, Settings
+from vantra.fleet.model import Fleet, Loop, Resource, Settings
+from vantra.fleet.patch import FleetPatch
 from vantra.fleet.topology import Topology
 
 
@@ -78,6 +79,37 @@ def compute_difference(old: Fleet | None, new: Fleet) -> FleetDifference:
         changes=tuple(changes),
         invalidated_senders=tuple(senders),
         invalidated_receivers=tuple(receivers),
+    )
+
+
+def build_patch(difference: FleetDifference, new: Fleet) -> FleetPatch:
+    """Return the patch that makes `difference`, which leads to `new`."""
+    loop_ids = {*difference.added_loops, *difference.changed_loops}
+    resource_ids = {*difference.added_resources, *(x.id for x in difference.changes if x.scope == "resource")}
+    return FleetPatch(
+        dict.fromkeys(difference.removed_loops) | {x.id: x for x in new.loops if x.id in loop_ids},
+        dict.fromkeys(difference.removed_resources)
+        | {x.id: x for x in new.resources if x.id in resource_ids},
+        new.settings if any(x.scope == "settings" for x in difference.changes) else None,
+    )
+
+
+def compute_patch_difference(old: Topology, patch: FleetPatch) -> FleetDifference:
+    """Like `compute_difference`. Unless the settings change, only the entries of `patch` are compared."""
+    if patch.settings:
+        return compute_difference(old.fleet, old.apply_patch(patch).fleet)
+    kinds = old.resource_kinds
+    return compute_difference(
+        Fleet(
+            tuple(Resource(x, kinds[x]) for x in patch.resources if x in kinds),
+            tuple(old.loops[x] for x in patch.loops if x in old.loops),
+            old.settings,
+        ),
+        Fleet(
+            tuple(filter(None, patch.resources.values())),
+            tuple(filter(None, patch.loops.values())),
+            old.settings,
+        ),
     )
 
 

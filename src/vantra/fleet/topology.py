@@ -1,11 +1,13 @@
 """Indexes over a validated fleet: which loop can reach which."""
 
-from collections.abc import Mapping, Sequence
+import copy
+from collections.abc import Collection, Mapping, Sequence
 
 import msgspec
 from msgspec.structs import replace
 
-from vantra.fleet.model import Fleet, Loop, Parameter
+from vantra.fleet.model import Fleet, Loop, Parameter, Resource, Settings
+from vantra.fleet.patch import FleetPatch, update_entries
 from vantra.fleet.probes import Level
 
 
@@ -28,6 +30,15 @@ class ProbeChange(msgspec.Struct, frozen=True, array_like=True):
     time: float
 
 
+def _index_exclusion_groups(settings: Settings) -> dict[str, list[str]]:
+    """Return the locks of each resource's groups."""
+    groups: dict[str, list[str]] = {}
+    for group in settings.exclusion_groups:
+        for resource in group:
+            groups.setdefault(resource, []).append("group:" + "+".join(sorted(group)))
+    return groups
+
+
 class Topology:
     """An immutable view of one fleet version. Sequences of loop ids are sorted."""
 
@@ -47,15 +58,75 @@ class Topology:
         self.resource_kinds = {resource.id: resource.kind for resource in fleet.resources}
         self.senders_by_resource: dict[str, list[str]] = {r.id: [] for r in fleet.resources}
         self.receivers_by_resource: dict[str, list[str]] = {r.id: [] for r in fleet.resources}
-        self._groups_by_resource: dict[str, list[str]] = {}
+        self._groups_by_resource = _index_exclusion_groups(fleet.settings)
         for loop in self.loops.values():
             for resource in loop.resources if loop.parameters else ():
                 self.senders_by_resource[resource].append(loop.id)
             for resource in self.list_observed_resources(loop.id):
                 self.receivers_by_resource[resource].append(loop.id)
-        for group in fleet.settings.exclusion_groups:
-            for resource in group:
-                self._groups_by_resource.setdefault(resource, []).append("group:" + "+".join(sorted(group)))
+
+    def apply_patch(
+        self,
+        patch: FleetPatch,
+        unit_changes: Mapping[str, Sequence[UnitChange]] | None = None,
+        probe_changes: Mapping[str, Sequence[ProbeChange]] | None = None,
+    ) -> "Topology":
+        """Return the topology of the patched fleet. Only the changed resources are indexed again."""
+        result = copy.copy(self)
+        result.unit_changes, result.probe_changes = unit_changes or {}, probe_changes or {}
+        result.loops = loops = update_entries(self.loops, patch.loops)
+        if any(x not in self.loops for x in patch.loops):
+            result.loops = {x: loops[x] for x in sorted(loops)}
+        result.loop_ids = list(result.loops)
+        resources = self.fleet.resources
+        if patch.resources:
+            resources = tuple(update_entries({x.id: x for x in resources}, patch.resources).values())
+            result.resource_kinds = {resource.id: resource.kind for resource in resources}
+        if patch.settings:
+            result.settings = patch.settings
+            result._groups_by_resource = _index_exclusion_groups(patch.settings)
+        result.fleet = Fleet(resources, tuple(result.loops.values()), result.settings)
+        result._index_members(self, patch)
+        return result
+
+    def _index_members(self, old: "Topology", patch: FleetPatch) -> None:
+        senders: dict[str, list[str]] = {resource: [] for resource in patch.resources}
+        receivers: dict[str, list[str]] = {resource: [] for resource in patch.resources}
+        for loop_id, loop in patch.loops.items():
+            for resource in (r for x in (old.loops.get(loop_id), loop) if x for r in x.resources):
+                senders.setdefault(resource, [])
+                receivers.setdefault(resource, [])
+            for resource in loop.resources if loop and loop.parameters else ():
+                senders[resource].append(loop_id)
+            for resource in self.list_observed_resources(loop_id) if loop else ():
+                receivers[resource].append(loop_id)
+
+        def update_members(
+            members: dict[str, list[str]], added: dict[str, list[str]]
+        ) -> dict[str, list[str]]:
+            updates = {
+                resource: sorted([*(x for x in members.get(resource, ()) if x not in patch.loops), *loop_ids])
+                if resource in self.resource_kinds
+                else None
+                for resource, loop_ids in added.items()
+            }
+            return update_entries(members, updates)
+
+        self.senders_by_resource = update_members(old.senders_by_resource, senders)
+        self.receivers_by_resource = update_members(old.receivers_by_resource, receivers)
+
+    def select_neighborhood(self, loop_id: str) -> "Topology":
+        """Return the sub-fleet of the loop and its senders, with the same limit on held loops."""
+        loops = tuple(self.loops[x] for x in (loop_id, *self.list_senders(loop_id)))
+        resources = tuple(
+            Resource(x, self.resource_kinds[x]) for x in sorted({r for loop in loops for r in loop.resources})
+        )
+        fraction = self.settings.max_held_fraction * len(self.loops) / len(loops)
+        return Topology(
+            Fleet(resources, loops, replace(self.settings, max_held_fraction=fraction, exclusion_groups=())),
+            {x.id: self.unit_changes[x.id] for x in loops if x.id in self.unit_changes},
+            {x.id: self.probe_changes[x.id] for x in loops if x.id in self.probe_changes},
+        )
 
     def find_old_units(self, loop_id: str, time: float) -> dict[str, str]:
         """Return the unit at `time` of each channel that has another one in this fleet, or is absent."""
@@ -103,5 +174,7 @@ class Topology:
 
     def list_locks(self, loop_id: str) -> list[str]:
         """Return what a lease of the loop covers: its resources and their exclusion groups."""
-        resources = self.loops[loop_id].resources
+        return self.list_resource_locks(self.loops[loop_id].resources)
+
+    def list_resource_locks(self, resources: Collection[str]) -> list[str]:
         return sorted({*resources, *(g for r in resources for g in self._groups_by_resource.get(r, ()))})

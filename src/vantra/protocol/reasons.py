@@ -58,6 +58,10 @@ _TEXTS = {
         "The pair needed more hold time than the sweep's deadline left.",
         "Run another sweep or use a longer deadline. A higher min_effect_absolute hides effects below it.",
     ),
+    "fleet_changed": (
+        "One of its loops changed too often during the sweep.",
+        "Retest it once the loop's configuration is final.",
+    ),
 }
 REASON_DESCRIPTIONS = {reason: ReasonDescription(*_TEXTS[reason]) for reason in UndecidedReason}
 # A pair with one of these lacked only time, so it keeps its evidence for the next sweep.

@@ -7,6 +7,7 @@ import msgspec
 
 from vantra.fleet.model import Fleet
 from vantra.protocol.diagnoses import DiagnosisRequest
+from vantra.protocol.fleets import PendingChanges
 from vantra.protocol.records import VoidReason
 from vantra.protocol.rounds import HeldTime
 from vantra.protocol.verdicts import UndecidedReason
@@ -243,3 +244,4 @@ class SweepStatus(msgspec.Struct, frozen=True):
     # The earliest start of a planned round that has not begun, or else the end of a wait for the calendar.
     next_round_at: float | None
     idle_reason: IdleReason | None  # Set while a sweep is active and no round is running.
+    pending_changes: PendingChanges  # Of the fleet.

@@ -10,6 +10,7 @@ from msgspec.structs import astuple
 
 from vantra.fleet.difference import FleetDifference
 from vantra.fleet.model import Loop, ParameterAmplitudes
+from vantra.protocol.fleets import PendingChange
 from vantra.protocol.reasons import ReasonDescription
 from vantra.protocol.verdicts import EvidenceTrace, TimeSpan, UndecidedReason, Verdict
 
@@ -335,5 +336,6 @@ class HeldLoop(msgspec.Struct, frozen=True):
 class FleetUpdate(msgspec.Struct, frozen=True):
     version: int
     difference: FleetDifference
-    # The version is saved, and takes effect once the leases of the changed loops have closed.
+    # The version is saved, but a part of it is not in force yet.
     is_pending: bool = False
+    pending_changes: tuple[PendingChange, ...] = ()  # Why the first of this request's parts wait.

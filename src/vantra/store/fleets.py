@@ -1,22 +1,31 @@
-"""Immutable fleet versions, and the head record that says which is in force."""
+"""Immutable fleet versions, and the head record that says which is in force.
 
-import math
-from collections.abc import Collection, Iterable, Sequence
+fleet/head               the versions in force and in the receivers' states
+fleet/version/<version>  a snapshot: the first version, those of archived maps, and occasional others
+fleet/delta/<version>    the difference to the version before
+
+Any node writes the first version. After that, only the leader writes these keys.
+"""
+
+from collections.abc import Collection, Sequence
 
 import msgspec
 from msgspec.structs import replace
 
-from vantra.fleet.model import Fleet
-from vantra.fleet.topology import ProbeChange, UnitChange
-from vantra.protocol.verdicts import Verdict
-from vantra.protocol.views import VerdictRow, build_verdict_row
-from vantra.store.chunks import list_chunked_deletes, load_chunked, save_chunked
+from vantra.fleet.topology import Topology
+from vantra.store.chunks import list_chunked_deletes, load_chunked, resolve_chunked, save_chunked
 from vantra.store.codec import Codec
-from vantra.store.interface import CompactedError, Compare, Entry, Put, Store
+from vantra.store.fleet_records import FleetDelta, FleetRecord, apply_deltas
+from vantra.store.interface import CompactedError, Compare, Delete, Entry, Put, Store
+from vantra.store.mirror import load_prefix
+
+__all__ = ["FLEET_HEAD_KEY", "HEAD_CODEC", "FleetHead", "FleetRecord", "FleetRepository", "decode_fleet_head"]
 
 FLEET_HEAD_KEY = "fleet/head"
 
-_PENDING_KEY = "fleet/pending"
+_SNAPSHOT_PREFIX = "fleet/version/"
+_DELTA_PREFIX = "fleet/delta/"
+_DELTA_PAGE_SIZE = 256
 _MAX_DELETED_VERSIONS = 32  # Per transaction.
 
 
@@ -24,44 +33,16 @@ class FleetHead(msgspec.Struct, frozen=True):
     """Version 0 stands for no fleet."""
 
     version: int = 0
-    pending_version: int = 0  # Replaces `version` once the affected leases have closed.
+    pending_version: int = 0  # Only in formats 1 and 2, which had one pending version of the whole fleet.
     reconciled_version: int = 0  # The version whose pairs the receivers' states hold.
-    stored_versions: tuple[int, ...] = ()
-
-
-class FleetRecord(msgspec.Struct, frozen=True):
-    fleet: Fleet
-    # By loop id, the service time of the last change that invalidated its verdicts in that role.
-    sender_change_times: dict[str, float] = {}
-    receiver_change_times: dict[str, float] = {}
-    # By loop id, the last fleet version that changed a channel's goal.
-    goal_change_versions: dict[str, int] = {}
-    unit_changes: dict[str, tuple[UnitChange, ...]] = {}  # By loop id, the oldest first.
-    probe_changes: dict[str, tuple[ProbeChange, ...]] = {}  # Likewise.
-
-    def get_change_time(self, sender: str, receiver: str) -> float:
-        return max(
-            self.sender_change_times.get(sender, -math.inf),
-            self.receiver_change_times.get(receiver, -math.inf),
-        )
-
-    def is_verdict_outdated(self, verdict: Verdict) -> bool:
-        """Return whether the verdict was measured under another configuration of one of its loops."""
-        return verdict.decided_at <= self.get_change_time(verdict.sender, verdict.receiver)
-
-    def build_rows(self, verdicts: Iterable[Verdict]) -> list[VerdictRow]:
-        return [build_verdict_row(verdict, self.is_verdict_outdated(verdict)) for verdict in verdicts]
-
-    def is_sender_outdated(self, verdict: Verdict) -> bool:
-        """Return whether the verdict's probes may stand for other pushes than the sender's current ones."""
-        return verdict.decided_at <= self.sender_change_times.get(verdict.sender, -math.inf)
-
-    def is_receiver_outdated(self, verdict: Verdict) -> bool:
-        return verdict.decided_at <= self.receiver_change_times.get(verdict.receiver, -math.inf)
+    stored_versions: tuple[int, ...] = ()  # Those with a snapshot.
+    reconciling_version: int = 0  # If not 0, some states may already hold the pairs of this version.
+    delta_bytes: int = 0  # The size of the deltas since the last snapshot.
 
 
 HEAD_CODEC = Codec(FleetHead)
 FLEET_CODEC = Codec(FleetRecord)
+_DELTA_CODEC = Codec(FleetDelta)
 
 
 def decode_fleet_head(entry: Entry | None) -> tuple[FleetHead, Compare]:
@@ -84,17 +65,37 @@ class FleetRepository:
         return await self._store.commit(compares, [_put_head(head)])
 
     async def load_version(self, version: int) -> FleetRecord:
-        return await self._load_record(_get_version_key(version))
+        record, deltas = await self.load_snapshot(version)
+        return apply_deltas(record, Topology(record.fleet), deltas)[0] if deltas else record
 
-    async def load_pending(self) -> Fleet:
-        return (await self._load_record(_PENDING_KEY)).fleet
+    async def load_snapshot(self, version: int) -> tuple[FleetRecord, list[FleetDelta]]:
+        """Return the last snapshot up to `version`, and the deltas that lead from it to `version`."""
+        head, _ = await self.load_head()
+        base_version = max((x for x in head.stored_versions if x <= version), default=version)
+        entry = await load_chunked(self._store, _get_key(_SNAPSHOT_PREFIX, base_version))
+        if entry is None or (deltas := await self.load_deltas(base_version, version)) is None:
+            raise CompactedError(f"fleet version {version} is no longer retained")
+        return FLEET_CODEC.decode(entry.value), deltas
 
-    async def save_pending(
-        self, head: FleetHead, version: int, fleet: Fleet, guard: Compare, operations: Sequence[Put]
-    ) -> int | None:
-        put = _put_head(replace(head, pending_version=version))
-        value = FLEET_CODEC.encode(FleetRecord(fleet))
-        return await save_chunked(self._store, _PENDING_KEY, value, [guard], [put, *operations])
+    async def load_deltas(self, base_version: int, version: int) -> list[FleetDelta] | None:
+        """Return the deltas that lead from `base_version` to `version`, or None if one is not stored."""
+        deltas: list[FleetDelta] = []
+        while base_version < version:
+            page = await self._store.get_range(
+                _DELTA_PREFIX,
+                start_after=_get_key(_DELTA_PREFIX, base_version),
+                limit=min(version - base_version, _DELTA_PAGE_SIZE),
+            )
+            if not page.entries:
+                return None
+            for entry in page.entries:
+                if base_version < version:
+                    data = await resolve_chunked(self._store, entry.key, entry.value, page.revision)
+                    deltas.append(delta := _DELTA_CODEC.decode(data))
+                    if delta.previous_version != base_version or delta.version > version:
+                        return None
+                    base_version = delta.version
+        return deltas
 
     async def activate_version(
         self,
@@ -104,36 +105,46 @@ class FleetRepository:
         compares: Sequence[Compare],
         operations: Sequence[Put] = (),
     ) -> int | None:
+        """Put a version in force as a snapshot."""
         put = _put_head(
             FleetHead(version, 0, head.reconciled_version or version, (*head.stored_versions, version))
         )
-        key, value = _get_version_key(version), FLEET_CODEC.encode(record)
-        return await save_chunked(
-            self._store, key, value, compares, [put, *operations, *list_chunked_deletes(_PENDING_KEY)]
-        )
+        key, value = _get_key(_SNAPSHOT_PREFIX, version), FLEET_CODEC.encode(record)
+        return await save_chunked(self._store, key, value, compares, [put, *operations])
 
-    async def delete_unused_versions(self, used_versions: Collection[int], fence: Compare) -> None:
-        """Delete the versions that neither the head nor `used_versions` names."""
-        while True:
-            head, guard = await self.load_head()
-            retained = {head.version, head.reconciled_version, *used_versions}
-            unused = sorted(set(head.stored_versions) - retained)[:_MAX_DELETED_VERSIONS]
-            remaining = tuple(version for version in head.stored_versions if version not in unused)
-            put = _put_head(replace(head, stored_versions=remaining))
-            deletes = [delete for v in unused for delete in list_chunked_deletes(_get_version_key(v))]
-            if not unused or await self._store.commit([fence, guard], [put, *deletes]) is None:
-                return
+    async def activate_delta(
+        self, head: FleetHead, delta: FleetDelta, compares: Sequence[Compare], operations: Sequence[Put] = ()
+    ) -> int | None:
+        key, value = _get_key(_DELTA_PREFIX, delta.version), _DELTA_CODEC.encode(delta)
+        put = _put_head(replace(head, version=delta.version, delta_bytes=head.delta_bytes + len(value)))
+        return await save_chunked(self._store, key, value, compares, [put, *operations])
 
-    async def _load_record(self, key: str) -> FleetRecord:
-        entry = await load_chunked(self._store, key)
-        if entry is None:
-            raise CompactedError(f"key {key!r} is no longer retained")
-        return FLEET_CODEC.decode(entry.value)
+    async def save_snapshot(
+        self, version: int, encoded_record: bytes, compares: Sequence[Compare]
+    ) -> int | None:
+        """Readers use it once `FleetHead.stored_versions` lists it."""
+        return await save_chunked(self._store, _get_key(_SNAPSHOT_PREFIX, version), encoded_record, compares)
+
+    async def delete_unused_versions(
+        self, snapshot_versions: Collection[int], base_version: int, fence: Compare
+    ) -> None:
+        """Delete the snapshots but those of `snapshot_versions`, and the deltas up to `base_version`."""
+        keys = [
+            entry.key
+            for entry in (await load_prefix(self._store, _SNAPSHOT_PREFIX)).entries
+            if int(entry.key.removeprefix(_SNAPSHOT_PREFIX)) not in snapshot_versions
+        ]
+        deltas = (await load_prefix(self._store, _DELTA_PREFIX, page_size=_DELTA_PAGE_SIZE)).entries
+        keys += (entry.key for entry in deltas if entry.key <= _get_key(_DELTA_PREFIX, base_version))
+        for start in range(0, len(keys), _MAX_DELETED_VERSIONS):
+            batch = keys[start : start + _MAX_DELETED_VERSIONS]
+            deletes: list[Delete] = [delete for key in batch for delete in list_chunked_deletes(key)]
+            await self._store.commit([fence], deletes)
 
 
 def _put_head(head: FleetHead) -> Put:
     return Put(FLEET_HEAD_KEY, HEAD_CODEC.encode(head))
 
 
-def _get_version_key(version: int) -> str:
-    return f"fleet/version/{version:010d}"
+def _get_key(prefix: str, version: int) -> str:
+    return f"{prefix}{version:010d}"

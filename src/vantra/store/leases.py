@@ -9,7 +9,7 @@ incident/restore           empty; present from a restore until an operator confi
 """
 
 import re
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 import msgspec
 from msgspec.structs import replace
@@ -29,6 +29,7 @@ INCIDENT_PREFIX = "incident/"
 INCIDENT_VERSION_KEY = INCIDENT_PREFIX + "version"
 UNCONFIRMED_RESTORE_KEY = INCIDENT_PREFIX + "restore"
 MAX_INCIDENT_BATCH_SIZE = (MAX_TRANSACTION_OPERATIONS - 1) // 2
+MAX_LEASE_LOCK_COUNT = MAX_TRANSACTION_OPERATIONS - 8  # The rest is for its record, incident and audit.
 # A restore gives each sender a quarantined lease in this round. These leases own no lock keys.
 RESTORE_ROUND_ID = 0
 
@@ -94,6 +95,11 @@ class LeaseRepository:
         record = await self.read_record(lock.value.decode()) if lock else None
         return record if record and is_open(record.lease) else None
 
+    async def read_open_leases(self, senders: Collection[str]) -> list[Lease]:
+        locks = await self._store.get_many([SENDER_LOCK_PREFIX + x for x in senders]) if senders else []
+        records = await self.read_records([lock.value.decode() for lock in locks if lock])
+        return [record.lease for record in records if is_open(record.lease)]
+
     async def list_open_experiment_ids(self) -> list[str]:
         page = await load_prefix(self._store, SENDER_LOCK_PREFIX)
         return [entry.value.decode() for entry in page.entries]
@@ -133,7 +139,11 @@ class LeaseRepository:
         return True
 
     async def replace_lease(
-        self, record: LeaseRecord, lease: Lease, extra_puts: Sequence[Put] = ()
+        self,
+        record: LeaseRecord,
+        lease: Lease,
+        extra_puts: Sequence[Put] = (),
+        compares: Sequence[Compare] = (),
     ) -> LeaseRecord | None:
         """Replace the lease of `record`. Return None if it has changed since it was read."""
         key = LEASE_PREFIX + lease.experiment_id
@@ -146,8 +156,25 @@ class LeaseRepository:
             operations += map(Delete, _list_lock_keys(lease))
         if lease.state in (LeaseState.QUARANTINED, LeaseState.VOIDED):
             operations += (Put(INCIDENT_PREFIX + lease.experiment_id, value), Put(INCIDENT_VERSION_KEY, b""))
-        revision = await self._store.commit([Compare(key, record.revision)], operations)
+        revision = await self._store.commit([Compare(key, record.revision), *compares], operations)
         return None if revision is None else _attach_revision(new_record, revision)
+
+    async def add_locks(self, experiment_id: str, locks: Collection[str]) -> list[str] | None:
+        """Give an open lease the free ones of `locks`, and return the experiments that own the others.
+
+        Return None if the lease or a lock has changed meanwhile.
+        """
+        if not (record := await self.read_record(experiment_id)) or not is_open(record.lease):
+            return []
+        owners = await self._store.get_many([RESOURCE_LOCK_PREFIX + lock for lock in locks])
+        free_locks = [lock for lock, owner in zip(locks, owners, strict=True) if owner is None]
+        # Its release deletes all of its locks in one transaction.
+        if free_locks := free_locks[: MAX_LEASE_LOCK_COUNT - len(record.lease.locks)]:
+            puts = [Put(RESOURCE_LOCK_PREFIX + lock, experiment_id.encode()) for lock in free_locks]
+            lease = replace(record.lease, locks=(*record.lease.locks, *free_locks))
+            if not await self.replace_lease(record, lease, puts, [Compare(put.key, 0) for put in puts]):
+                return None
+        return [owner.value.decode() for owner in owners if owner and owner.value != experiment_id.encode()]
 
     async def save_restore_records(self, records: Sequence[LeaseRecord]) -> bool:
         """Save up to `MAX_INCIDENT_BATCH_SIZE` records. Return False if a `revision` is outdated."""

@@ -17,10 +17,19 @@ from msgspec.structs import replace
 
 from vantra.detection.durable import extract_durable_evidence, recover_evidence
 from vantra.detection.evidence import Evidence, PairEvidence
+from vantra.fleet.difference import build_patch, compute_difference
 from vantra.protocol.verdicts import Verdict
-from vantra.store.chunks import compress_value, decompress_value, save_compressed
+from vantra.store.chunks import (
+    compress_value,
+    decompress_value,
+    list_chunked_deletes,
+    load_chunked,
+    save_compressed,
+)
 from vantra.store.codec import Codec, SkipCorruptRecord
 from vantra.store.diagnoses import SUMMARY_PREFIX, DiagnosisRepository, build_summary_put, decode_summary
+from vantra.store.fleet_queue import QueueRepository
+from vantra.store.fleets import FLEET_CODEC, FLEET_HEAD_KEY, HEAD_CODEC, FleetRepository
 from vantra.store.interface import MAX_TRANSACTION_OPERATIONS, Compare, Delete, Entry, Put, Store
 from vantra.store.mirror import decode_optional, decode_readable
 from vantra.store.receiver_states import RECORD_CODEC, EncodedState, StateRecord
@@ -52,6 +61,7 @@ Step = Callable[[Store, Sequence[Compare]], Awaitable[None]]
 _OBSOLETE_PREFIXES = ("evidence/", "trials/", "format/", "cluster/upgraded/")
 # While releases of both formats ran, the later one kept each row again, with the fields that the other drops.
 _COUPLING_COPY_PREFIX = "coupling-copy/"
+_PENDING_FLEET_KEY = "fleet/pending"
 _ZLIB_HEADER = b"\x78"
 _NO_CHANNELS = msgspec.msgpack.encode([])
 
@@ -177,10 +187,42 @@ async def _add_curves_to_summaries(store: Store, compares: Sequence[Compare]) ->
                     require_commit(await store.commit(compares, [build_summary_put(record)]))
 
 
+async def _queue_pending_fleet(store: Store, compares: Sequence[Compare]) -> None:
+    """Formats 1 and 2 have at most one pending version, as a whole fleet. It becomes a request."""
+    fleets = FleetRepository(store)
+    with SkipCorruptRecord(_PENDING_FLEET_KEY):
+        head, guard = await fleets.load_head()
+        if head.pending_version and (entry := await load_chunked(store, _PENDING_FLEET_KEY)):
+            old, new = (await fleets.load_version(head.version)).fleet, FLEET_CODEC.decode(entry.value).fleet
+            operations: list[Put | Delete] = [
+                Put(FLEET_HEAD_KEY, HEAD_CODEC.encode(replace(head, pending_version=0))),
+                *list_chunked_deletes(_PENDING_FLEET_KEY),
+            ]
+            patch, queue = build_patch(compute_difference(old, new), new), QueueRepository(store)
+            require_commit(
+                await queue.save_request(head.pending_version, patch, [*compares, guard], operations)
+            )
+
+
+async def _mark_unreconciled_resources(store: Store, compares: Sequence[Compare]) -> None:
+    """Formats 1 and 2 do not record which resources a version has changed, so it may be all of them."""
+    fleets = FleetRepository(store)
+    with SkipCorruptRecord(FLEET_HEAD_KEY):
+        head, guard = await fleets.load_head()
+        if head.reconciled_version != head.version and head.version in head.stored_versions:
+            if (record := await fleets.load_version(head.version)).resource_versions:
+                return
+            versions = dict.fromkeys((x.id for x in record.fleet.resources), head.version)
+            data = FLEET_CODEC.encode(replace(record, resource_versions=versions))
+            require_commit(await fleets.save_snapshot(head.version, data, [*compares, guard]))
+
+
 STEPS: tuple[Step, ...] = (
     _delete_obsolete_keys,
     _compress_demands,
     _merge_coupling_copies,
     _convert_receivers,
     _add_curves_to_summaries,
+    _queue_pending_fleet,
+    _mark_unreconciled_resources,
 )

@@ -1,10 +1,11 @@
 """Saved rounds, and the ledger of what finished rounds used."""
 
 import asyncio
-from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Mapping, Sequence
 from contextlib import nullcontext
 
 import msgspec
+from msgspec.structs import replace
 
 from vantra.planning.sweeps.ledger import RoundUsage
 from vantra.protocol.rounds import Experiment, HeldTime, Hold, RoundPlan
@@ -27,6 +28,8 @@ class RoundHeader(msgspec.Struct, frozen=True):
     fleet_version: int
     cancelled_at: float | None = None
     is_futile: bool = False  # It was cancelled because too many loops had left their holds.
+    # By experiment id, the time at which a fleet change cancelled it. The rest of the round goes on.
+    cancelled_experiments: dict[str, float] = {}
 
 
 HEADER_CODEC = Codec(RoundHeader)
@@ -93,11 +96,17 @@ class RoundRepository:
         return None if revision is None else (last_round_id, Compare(ROUND_COUNTER_KEY, revision))
 
     async def save_round(
-        self, plan: RoundPlan, fleet_version: int, compares: Sequence[Compare] = (), last_round_id: int = 0
+        self,
+        plan: RoundPlan,
+        fleet_version: int,
+        compares: Sequence[Compare] = (),
+        last_round_id: int = 0,
+        cancelled_experiments: Mapping[str, float] | None = None,
     ) -> int | None:
         """Publish `plan`, and set the counter to the larger of its id and `last_round_id`."""
+        header = RoundHeader(fleet_version, cancelled_experiments=dict(cancelled_experiments or {}))
         operations = [
-            Put(get_header_key(plan.id), HEADER_CODEC.encode(RoundHeader(fleet_version))),
+            Put(get_header_key(plan.id), HEADER_CODEC.encode(header)),
             Put(ROUND_COUNTER_KEY, _COUNTER_CODEC.encode(max(plan.id, last_round_id))),
         ]
         return await save_chunked(
@@ -112,13 +121,28 @@ class RoundRepository:
         self, round_id: int, now: float, compares: Sequence[Compare] = (), is_futile: bool = False
     ) -> int | None:
         """Also returns None if the round is already cancelled or finished."""
+        return await self._update_header(
+            round_id, lambda header: replace(header, cancelled_at=now, is_futile=is_futile), compares
+        )
+
+    async def cancel_experiments(
+        self, round_id: int, experiment_ids: Collection[str], now: float, compares: Sequence[Compare] = ()
+    ) -> int | None:
+        """Also returns None if the round is already cancelled or finished."""
+        times = dict.fromkeys(experiment_ids, now)
+        return await self._update_header(
+            round_id, lambda x: replace(x, cancelled_experiments=times | x.cancelled_experiments), compares
+        )
+
+    async def _update_header(
+        self, round_id: int, transform: Callable[[RoundHeader], RoundHeader], compares: Sequence[Compare]
+    ) -> int | None:
+        """Every grant compares the header's revision, so none commits on the earlier header."""
         entry = await self._store.get(get_header_key(round_id))
         if entry is None or (header := HEADER_CODEC.decode(entry.value)).cancelled_at is not None:
             return None
-        return await self._store.commit(
-            [*compares, Compare(entry.key, entry.revision)],
-            [Put(entry.key, HEADER_CODEC.encode(RoundHeader(header.fleet_version, now, is_futile)))],
-        )
+        put = Put(entry.key, HEADER_CODEC.encode(transform(header)))
+        return await self._store.commit([*compares, Compare(entry.key, entry.revision)], [put])
 
     async def finish_round(self, usage: RoundUsage, compares: Sequence[Compare] = ()) -> int | None:
         """Atomically replace a round with its entry in the ledger."""

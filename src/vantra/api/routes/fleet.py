@@ -25,7 +25,7 @@ class FleetSelection(Input, frozen=True):
 
 @routes.register_route("GET", "/v1/fleet", READERS)
 async def get_fleet(context: RequestContext, query: FleetSelection) -> Fleet:
-    """Get the fleet in force, or with `newest` the pending version if there is one."""
+    """Get the fleet in force, or with `newest` the fleet that includes all pending changes."""
     fleets = context.coordinator.fleets
     return await fleets.load_newest_fleet() if query.newest else (await fleets.load_current()).topology.fleet
 

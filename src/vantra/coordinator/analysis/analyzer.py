@@ -20,13 +20,14 @@ from vantra.coordinator.membership.election import Election
 from vantra.coordinator.membership.loop_faults import LoopFaults
 from vantra.coordinator.replication.peers import PeerMethod, Peers
 from vantra.coordinator.replication.replicas import REPLICA_COUNT
-from vantra.coordinator.round_feed import RoundFeed
+from vantra.coordinator.round_feed import ActiveRound, RoundFeed
 from vantra.coordinator.statistics import VERDICT_SAVE, Statistics
 from vantra.coordinator.tasks import RunBlocking, retry_store_errors
 from vantra.coordinator.timing import CoordinatorTiming
 from vantra.detection.analysis import HoldContext
 from vantra.protocol.records import LeaseState, Observation
 from vantra.store.batching import BATCH_SIZE, BatchingStore
+from vantra.store.fleets import FLEET_HEAD_KEY, decode_fleet_head
 from vantra.store.interface import Compare, Store, StoreError
 from vantra.store.items import BundleStore
 from vantra.store.receiver_states import EncodedState, get_root_key
@@ -135,21 +136,33 @@ class Analyzer:
             active_round = await self._retry(lambda: self._feed.load_round(observation.round_id))
             while active_round and not active_round.is_finished:
                 context = request.inputs.build_context(active_round.index)
-                if await self._save_analysis(
-                    observation, context, request.report, active_round.retained_guard
-                ):
+                if await self._save_analysis(observation, context, request.report, active_round):
                     return
                 if await self._retry(partial(self._store.get, active_round.open_guard.key)) is None:
                     break
         self._statistics.counters["observations_discarded"] += 1
 
     async def _save_analysis(
-        self, observation: Observation, context: HoldContext, report: HoldReport, round_guard: Compare
+        self, observation: Observation, context: HoldContext, report: HoldReport, active_round: ActiveRound
     ) -> bool:
-        """Return False if the state has changed or the round has finished. No retry repeats the analysis."""
+        """Return False if the state has changed or awaits its reconciliation, or the round has finished.
+
+        No retry of a store request repeats the analysis.
+        """
         receivers, event_loop = self._receivers, asyncio.get_running_loop()
         (stored,) = await self._retry(lambda: receivers.load_encoded_receivers([observation.loop]))
-        analysis = await self._run_detector(stored.state, observation, context) if stored else None
+        # The head is read after the state, so the save fails if a reconciliation changes the state.
+        head, guard = decode_fleet_head(await self._retry(partial(self._store.get, FLEET_HEAD_KEY)))
+        fleet = await self._retry(partial(self._feed.fleets.resolve_head, head, guard))
+        round_guard, planned, analysis = active_round.retained_guard, active_round.fleet, None
+        if stored and fleet.has_same_receiver(planned, observation.loop):
+            version = fleet.record.get_neighborhood_version(fleet.topology.loops[observation.loop])
+            if version > head.reconciled_version:
+                await asyncio.sleep(self._timing.retry_seconds)
+                return False
+            if version > planned.version:
+                context = replace(context, topology=fleet.topology)
+            analysis = await self._run_detector(stored.state, observation, context)
         if not (stored and analysis and analysis.write):
             put = build_report_put(observation.round_id, observation.loop, report)
             await self._retry(lambda: self._store.commit([round_guard, Compare(put.key, 0)], [put]))

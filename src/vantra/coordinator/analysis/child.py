@@ -16,6 +16,7 @@ from multiprocessing.connection import Connection
 from weakref import WeakKeyDictionary
 
 import msgspec
+from msgspec.structs import replace
 from threadpoolctl import threadpool_limits
 
 from vantra.coordinator.analysis.trial_logs import EncodedTrialLogs
@@ -71,7 +72,7 @@ def analyze_stored_hold(
     """Like `analyze_hold`, from and to the stored form, so that the event loop handles only bytes."""
     state = decode_state(encoded)
     analysis = (detector or analyze_hold)(
-        restart_recovered_pairs(context.round_index.topology, state), observation, context
+        restart_recovered_pairs(context.current_topology, state), observation, context
     )
     if analysis.state == state:
         return EncodedAnalysis(None, {}, 0)
@@ -85,12 +86,6 @@ class Priority(StrEnum):
     IDLE = "idle"
 
 
-class _Job(msgspec.Struct, array_like=True):
-    round_key: int
-    state: EncodedState
-    inputs: HoldInputs
-
-
 class _TopologyInputs(msgspec.Struct, array_like=True):
     encoded_fleet: bytes
     unit_changes: Mapping[str, Sequence[UnitChange]]
@@ -99,6 +94,17 @@ class _TopologyInputs(msgspec.Struct, array_like=True):
     def build_topology(self) -> Topology:
         fleet = share_equal_values(msgspec.msgpack.decode(self.encoded_fleet, type=Fleet))
         return Topology(fleet, self.unit_changes, self.probe_changes)
+
+
+def _encode_topology(topology: Topology) -> _TopologyInputs:
+    return _TopologyInputs(_encode_by_element(topology.fleet), topology.unit_changes, topology.probe_changes)
+
+
+class _Job(msgspec.Struct, array_like=True):
+    round_key: int
+    state: EncodedState
+    inputs: HoldInputs
+    neighborhood: _TopologyInputs | None  # The receiver's part of `HoldContext.topology`.
 
 
 class _Request(msgspec.Struct, array_like=True):
@@ -153,14 +159,16 @@ class AnalysisChild:
             topology = index.topology
             if topology not in keys:
                 keys[topology] = next(self._key_counter)
-                request.new_fleets[keys[topology]] = _TopologyInputs(
-                    _encode_by_element(topology.fleet), topology.unit_changes, topology.probe_changes
-                )
+                request.new_fleets[keys[topology]] = _encode_topology(topology)
             if index not in keys:
                 keys[index] = next(self._key_counter)
                 request.new_rounds[keys[index]] = (keys[topology], _encode_by_element(index.plan))
         for state, observation, context in batch:
-            request.jobs.append(_Job(keys[context.round_index], state, build_inputs(observation, context)))
+            current, inputs = context.topology, build_inputs(observation, context)
+            neighborhood = (
+                _encode_topology(current.select_neighborhood(observation.loop)) if current else None
+            )
+            request.jobs.append(_Job(keys[context.round_index], state, inputs, neighborhood))
         request.retained_keys.update(keys.values())
         return msgspec.msgpack.encode(request)
 
@@ -192,7 +200,9 @@ def _receive_requests(connection: Connection) -> Iterator[bytes]:
 
 def _run_job(job: _Job, index: RoundIndex) -> EncodedAnalysis | None:
     try:
-        return analyze_stored_hold(job.state, job.inputs.observation, job.inputs.build_context(index))
+        topology = job.neighborhood.build_topology() if job.neighborhood else None
+        context = replace(job.inputs.build_context(index), topology=topology)
+        return analyze_stored_hold(job.state, job.inputs.observation, context)
     except Exception:  # The parent repeats this job, and reports the error.
         return None
 

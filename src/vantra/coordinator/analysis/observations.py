@@ -16,6 +16,7 @@ from vantra.coordinator.analysis.recorder import save_recordings
 from vantra.coordinator.analysis.trial_logs import RoundTrialLogs
 from vantra.coordinator.analysis.validation import describe_unusable_readings, validate_observation
 from vantra.coordinator.errors import InvalidMessageError
+from vantra.coordinator.fleet_registry import FleetVersion
 from vantra.coordinator.membership.loop_faults import LoopFaults
 from vantra.coordinator.membership.presence import Presence
 from vantra.coordinator.membership.service_clock import ServiceClock
@@ -44,6 +45,15 @@ MAX_UNPACKED_OBSERVATIONS = 16 * BATCH_SIZE
 
 def _discard_readings(observation: Observation, reason: VoidReason) -> PackedObservation:
     return pack_observation(Observation(observation.loop, observation.round_id, 0.0, 0.0, [], [], {}, reason))
+
+
+def _has_unplanned_neighbor(planned: FleetVersion, current: FleetVersion, observation: Observation) -> bool:
+    """Return whether the receiver has changed since the plan, or a sender has joined it or changed."""
+    if not current.has_same_receiver(planned, observation.loop):
+        return True
+    return not all(
+        current.has_same_sender(planned, x) for x in current.topology.list_senders(observation.loop)
+    )
 
 
 @dataclass(frozen=True, slots=True)
@@ -103,6 +113,10 @@ class ObservationRouter:
     async def process_trial_log(self, loop_id: str, incarnation: str, round_id: int, log: TrialLog) -> None:
         since = await self._read_sole_writer_time(loop_id, incarnation)
         if active_round := self._feed.rounds.get(round_id):
+            planned = active_round.fleet.topology.loops.get(loop_id)
+            is_changed = not self._feed.fleets.current.has_same_sender(active_round.fleet, loop_id)
+            if is_changed and not (planned and log.positions.keys() <= planned.parameters.keys()):
+                log = TrialLog(loop_id, log.end, [], {})  # It has a new parameter, which is no fault.
             logs = self._open_round(active_round).trial_logs
             await retry_store_errors(
                 lambda: logs.publish_log(loop_id, log, since), self._timing.retry_seconds
@@ -138,6 +152,9 @@ class ObservationRouter:
         context = replace(context, trial_logs=trial_logs)
         if active_round.index.plan.is_diagnosis:
             guard = active_round.retained_guard
+            fleet = await retry_store_errors(self._feed.fleets.load_current, retry_seconds)
+            if _has_unplanned_neighbor(active_round.fleet, fleet, header):
+                packed = _discard_readings(header, VoidReason.CONTAMINATED)
             async with self._recording_limit:
                 await retry_store_errors(
                     lambda: save_recordings(self._store, packed.unpack(), context, report, guard),

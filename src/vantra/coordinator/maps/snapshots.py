@@ -188,12 +188,16 @@ class MapSnapshots:
                 return sweep.id
         return None
 
-    async def encode_archive(self) -> list[bytes]:
-        """Return the live map as encoded `ArchivedMap` shards. No receiver may change meanwhile."""
+    async def encode_archive(self, fleet: FleetVersion | None = None) -> list[bytes]:
+        """Return the live map as encoded `ArchivedMap` shards. No receiver may change meanwhile.
+
+        `fleet` is the version whose pairs the receivers' states hold, by default the one in force.
+        """
         snapshot = await self.open_couplings(None)
-        topology, rows = snapshot.fleet.topology, snapshot.view_couplings().copy_rows()
+        fleet = fleet or snapshot.fleet
+        topology, rows = fleet.topology, snapshot.view_couplings().copy_rows()
         # Revision 0 reads the current values, which a compaction cannot interrupt.
-        current = MapSnapshot(0, snapshot.fleet, snapshot.index, self._receivers)
+        current = MapSnapshot(0, fleet, snapshot.index, self._receivers)
         pairs = await self._history.load_formerly_coupled_pairs()
         missing_pairs = [x for x in pairs if x[0] not in rows.get(x[1], ())]
         clearances = await current.load_clearances(missing_pairs)

@@ -54,6 +54,7 @@ class Guardrails(Observable[[Set[str]]]):
             for resource in list_guarded_resources(loop):
                 self._guarding_loops.setdefault(resource, set()).add(loop.id)
             self._index_loop(loop)
+        self._notify_listeners(self._guarding_loops.keys())  # A new guardrail binds the running pushes too.
 
     def is_guarded(self, resources: Iterable[str]) -> bool:
         return not self._guarding_loops.keys().isdisjoint(resources)

@@ -3,7 +3,7 @@
 A grant, a renewal and a release each take one store transaction. A grant is decided on this node's
 mirrors, which may lag; its transaction compares the revisions of the round, the stops, the sender's
 amplitude, the epoch and the timeline, so a decision on outdated state never commits. A fleet change
-first cancels the rounds that it affects.
+first cancels the experiments that it forbids, in their round's record.
 """
 
 import asyncio
@@ -386,7 +386,7 @@ class Leases(Observable[[str]]):
         loop = index.topology.loops[lease.sender] if index else None
         if self._stops.list_stop_ids(loop):
             return VoidReason.EMERGENCY_STOP
-        if not (index and loop and self._plans.is_active(index.plan.id)):
+        if not (index and loop and self._plans.may_push(index.plan.id, lease.experiment_id)):
             return VoidReason.CANCELLED
         if self._presence.list_process_ids(lease.sender) - {compute_process_id(lease.incarnation)}:
             return VoidReason.AGENT_RESTARTED

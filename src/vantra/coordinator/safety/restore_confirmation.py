@@ -89,18 +89,19 @@ class Restores:
             ),
         ]
         while True:
-            head, guard = await self._fleets.repository.load_head()
-            if head.version != fleet_version or head.pending_version:
+            queue = await self._fleets.queue.load_queue()
+            is_pending = not queue.merge_patches().is_empty
+            if queue.head.version != fleet_version or is_pending:
                 raise ConflictError(
-                    f"fleet_version is {fleet_version}, but version {head.version} is in force"
+                    f"fleet_version is {fleet_version}, but version {queue.head.version} is in force"
                     + (
-                        f", and version {head.pending_version} waits for a lease to close"
-                        if head.pending_version
+                        f", and version {queue.counter.version} waits for a lease to close"
+                        if is_pending
                         else ""
                     )
                 )
             await self._extend_quarantines()
-            if await self._store.commit([guard], operations):
+            if await self._store.commit([queue.head_guard, queue.counter_guard], operations):
                 break
         try:
             await self._release_proven_loops(include_restarted)

@@ -91,7 +91,7 @@ def _can_act_together(topology: Topology, earlier: Experiment, later: Experiment
 
 def _compute_push_end(active_round: ActiveRound, experiment: Experiment) -> float:
     """Return the planned end. After a cancellation, no lease is granted or renewed."""
-    if (cancelled_at := active_round.cancelled_at) is None:
+    if (cancelled_at := active_round.get_cancellation_time(experiment.id)) is None:
         return experiment.end
     if cancelled_at < experiment.lease_start:
         return -math.inf
@@ -215,7 +215,7 @@ class ViolationRecorder:
         for active_round in rounds:
             index, loops = active_round.index, active_round.index.topology.loops
             overrun_seconds = QUARANTINE_DELAY_LEASES * index.topology.settings.lease_seconds
-            for x in index.list_reaching_experiments(loop_id) if loop_id in loops else ():
+            for x in index.list_experiments_on(sorted(resources), loop_id):
                 ramp_seconds = loops[x.sender].compute_ramp_seconds()
                 if since <= x.end + ramp_seconds + overrun_seconds:
                     end = _compute_push_end(active_round, x) + ramp_seconds

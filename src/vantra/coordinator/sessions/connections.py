@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from vantra.coordinator.errors import InvalidMessageError
 from vantra.coordinator.membership.presence import compute_process_id
+from vantra.coordinator.round_feed import ActiveRound
 from vantra.coordinator.safety.guardrails import has_guardrail
 from vantra.coordinator.scale import LARGE_LOOP_COUNT
 from vantra.coordinator.sessions.session import Session, SessionServices
@@ -137,8 +138,9 @@ class Connections:
         self._sessions_by_loop: dict[str, list[Session]] = {}
         self._moving_loops: set[str] = set()
         self._is_rebalancing = False
+        self._delivered_round_ids: set[int] = set()  # Of the rounds that are neither cancelled nor finished.
         services.plans.fleets.add_listener(self.refresh_sessions)
-        services.plans.feed.add_listener(lambda active_round: self._start_delivery(active_round.index))
+        services.plans.feed.add_listener(self._start_delivery)
         services.stops.add_listener(self._notify_all_loops)
         services.leases.add_listener(self._notify_loop)
         services.quarantines.add_listener(self._notify_loop)
@@ -193,6 +195,7 @@ class Connections:
             if is_new:
                 self._publish_presence(loop.id, has_guardrail(loop))
         else:
+            session.cancel_rounds()
             self._connections[session].reject(f"loop={session.hello.loop!r} is not in the fleet")
 
     def _publish_presence(self, loop_id: str, has_guardrail: bool = True) -> None:
@@ -219,13 +222,22 @@ class Connections:
         for session in list(self._connections):
             session.send_unacknowledged()
 
-    def _start_delivery(self, index: RoundIndex) -> None:
+    def _start_delivery(self, active_round: ActiveRound) -> None:
+        index = active_round.index
+        if active_round.is_closed.is_set():
+            self._delivered_round_ids.discard(index.plan.id)
+        elif index.plan.id in self._delivered_round_ids:
+            return  # An experiment was cancelled. Its lease is revoked or denied.
+        else:
+            self._delivered_round_ids.add(index.plan.id)
         self._services.tasks.start_task(self._deliver_round(index))
 
     async def _deliver_round(self, index: RoundIndex) -> None:
         # Listing the affected loops of a large round would take longer than offering it to every session.
         is_large = len(index.holds) > len(self._sessions_by_loop)
-        loop_ids = self._sessions_by_loop if is_large else index.list_affected_loops()
+        loop_ids = (
+            self._sessions_by_loop if is_large else index.list_affected_loops(self._services.plans.topology)
+        )
         sessions = [x for loop_id in loop_ids for x in self._sessions_by_loop.get(loop_id, ())]
         pause_seconds = self._compute_delivery_seconds(index) * DELIVERY_BATCH_SIZE / max(len(sessions), 1)
         for count, session in enumerate(sessions, start=1):

@@ -113,6 +113,8 @@ class Session:
         self._monitor = services.monitors.setdefault(
             hello.loop, GuardrailMonitor(hello.loop, services.presence, services.clock)
         )
+        self._loop: Loop | None = None  # As in the fleet.
+        self._monitor_tasks: dict[int, asyncio.Task[None]] = {}  # By round id.
         self._acknowledged_version = 0
         self._stop_state: messages.StopState | None = None  # The last one sent.
         self._confirmed_stop_ids: tuple[str, ...] | None = None
@@ -126,7 +128,7 @@ class Session:
 
     def configure(self, loop: Loop, topology: Topology, epoch_id: int) -> None:
         """Send the loop's configuration if it is new. The first call starts the service."""
-        previous, services = self.welcome, self._services
+        previous, services, self._loop = self.welcome, self._services, loop
         # No agent uses the groups, whose ids can exceed the size of a frame.
         loop, settings = _expand_probes(loop), replace(topology.settings, exclusion_groups=())
         if previous and (previous.loop, previous.settings) == (loop, settings):
@@ -157,7 +159,15 @@ class Session:
             seconds, now = self.hello.unseen_seconds or self.hello.offline_seconds, services.clock.get_time()
             if settings.trial_seconds <= seconds < math.inf:
                 self._start_recovery(lambda: self._publish_unseen_span(now - seconds, now))
+        elif not self.hello.is_watchdog:  # It may have another guardrail, or other neighbors.
+            for index in services.plans.list_rounds():
+                self._queue_round(index)
         self.send_unacknowledged()
+
+    def cancel_rounds(self) -> None:
+        """End the hold of a loop that has left the fleet."""
+        for round_id in sorted(self._assigned_round_ids):
+            self._send(messages.CancelRound(round_id))
 
     def update_round(self, index: RoundIndex) -> None:
         """Deliver a round that is new or has been cancelled."""
@@ -171,7 +181,8 @@ class Session:
         clock, loop_id = self._services.clock, self.hello.loop
         horizon = clock.get_time() - margin_seconds * clock.speed
         return not self._requests and not any(
-            index.plan.end > horizon and (loop_id in index.holds or index.build_assignment(loop_id))
+            index.plan.end > horizon
+            and (loop_id in index.holds or index.build_assignment(loop_id, self._loop))
             for index in self._services.plans.list_rounds()
         )
 
@@ -202,7 +213,7 @@ class Session:
 
     def close(self) -> None:
         self._services.recommendations.remove_session(self.hello.loop, self._send)
-        for cancellable in (*self._tasks, self._timer):
+        for cancellable in (*self._tasks, *self._monitor_tasks.values(), self._timer):
             if cancellable:
                 cancellable.cancel()
 
@@ -400,18 +411,19 @@ class Session:
                 self._assigned_round_ids.remove(round_id)
                 self._round_messages[round_id] = messages.CancelRound(round_id)
             return None
-        assignment = index.build_assignment(self.hello.loop)
-        if assignment:
+        if earlier_task := self._monitor_tasks.get(round_id):
+            earlier_task.cancel()
+        assignment = index.build_assignment(self.hello.loop, loop := self._loop)
+        if assignment and loop:
             self._assigned_round_ids.add(round_id)
             self._round_messages[round_id] = assignment
-            loop = index.topology.loops[self.hello.loop]
             if has_guardrail(loop):
                 trial_seconds = loop.get_trial_seconds(index.topology.settings)
                 monitor = self._monitor.expect_reports(
                     assignment.neighbor_pushes, trial_seconds, lambda: services.plans.is_active(round_id)
                 )
-                self._tasks = [task for task in self._tasks if not task.done()]
-                self._tasks.append(services.tasks.start_task(monitor))
+                self._monitor_tasks = {x: task for x, task in self._monitor_tasks.items() if not task.done()}
+                self._monitor_tasks[round_id] = services.tasks.start_task(monitor)
         return assignment
 
     def _restart_timer(self) -> None:

@@ -70,7 +70,7 @@ class LoopAbsences:
         presence, now = self._cluster.presence, self._cluster.service_clock.get_time()
         disconnected_before = now - self._compute_grace_seconds(context)
         rest_limit = now + context.fleet.topology.settings.min_rest_seconds + TRANSIENT_TIMEOUT_SECONDS
-        reasons = {}
+        reasons, join_times = {}, context.fleet.record.join_times
         for loop_id in loop_ids:
             if loop_id in context.excluded_loops:
                 reasons[loop_id] = UndecidedReason.LOOP_EXCLUDED
@@ -79,7 +79,11 @@ class LoopAbsences:
                     reasons[loop_id] = UndecidedReason.OWNER_VETO
             elif presence.online_count:  # Otherwise the agents probably cannot reach the service.
                 is_recorded = loop_id in self._records and not self._records[loop_id].has_returned
-                if is_recorded or self._disconnected_at.get(loop_id, self._started_at) <= disconnected_before:
+                # The agent of a loop that has just joined gets the same time to connect.
+                since = max(
+                    self._disconnected_at.get(loop_id, self._started_at), join_times.get(loop_id, 0.0)
+                )
+                if is_recorded or since <= disconnected_before:
                     reasons[loop_id] = UndecidedReason.LOOP_OFFLINE
         return reasons
 

@@ -12,12 +12,17 @@ from vantra.planning.sweeps.projections import ProjectionHistory
 from vantra.planning.sweeps.workload import WorkloadModel
 
 
+def get_component_id(topology: Topology) -> str:
+    """Return an id that stays when loops join and leave."""
+    return min(topology.resource_kinds)
+
+
 class Component:
     """A sub-fleet and its planner. The constructor is CPU-bound."""
 
     def __init__(self, topology: Topology) -> None:
         loops, settings = topology.loops.values(), topology.settings
-        self.id = next(iter(topology.loops))
+        self.id = get_component_id(topology)
         self.topology = topology
         self.planner: Planner = RoundPlanner(topology)
         self.workloads: Workloads = WorkloadModel(topology)

@@ -2,7 +2,6 @@
 
 import asyncio
 from collections.abc import Coroutine, Mapping
-from dataclasses import dataclass, field
 from typing import Any, Protocol
 
 from vantra.coordinator.analysis.outcomes import Outcomes
@@ -20,9 +19,8 @@ from vantra.coordinator.safety.stops import Stops
 from vantra.coordinator.sweeps.operations import SweepService
 from vantra.coordinator.sweeps.policy_updates import PolicyUpdates
 from vantra.coordinator.sweeps.work import SenderWork
-from vantra.coordinator.tasks import RunBlocking
+from vantra.coordinator.tasks import Observable, RunBlocking
 from vantra.planning.sweep_calendar import SweepCalendar
-from vantra.store.fleets import FleetHead
 from vantra.store.history import HistoryRepository
 from vantra.store.interface import Compare, Store
 from vantra.store.receivers import ReceiverRepository
@@ -56,23 +54,32 @@ class ClusterState(Protocol):
     ) -> SenderWork: ...
 
 
-@dataclass
-class SweepContext:
-    """The stored state on which one step of the driver acts."""
+class SweepContext(Observable[[]]):
+    """The stored state on which one step of the driver acts. Listeners are called when `fleet` changes."""
 
-    control: SweepControl
-    head: FleetHead
-    fleet: FleetVersion
-    compares: list[Compare]  # True while this node leads, and `control` and `head` are current.
-    unix_offset: float
-    calendar: SweepCalendar = field(init=False)
-    excluded_loops: frozenset[str] = field(init=False)
+    def __init__(
+        self, control: SweepControl, fleet: FleetVersion, compares: list[Compare], unix_offset: float
+    ) -> None:
+        super().__init__()
+        self.control = control
+        self.fleet = fleet  # The version whose pairs the receivers' states hold. It advances during the step.
+        self.compares = compares  # True while this node leads, and `control` is current.
+        self.unix_offset = unix_offset
+        sweep = control.active_sweep
+        self.calendar = SweepCalendar(control.policy, unix_offset, sweep.measurement_hours if sweep else ())
+        self.excluded_loops = frozenset(control.policy.excluded_loops)
+        self._has_new_fleet = asyncio.Event()
 
-    def __post_init__(self) -> None:
-        sweep = self.control.active_sweep
-        hours = sweep.measurement_hours if sweep else ()
-        self.calendar = SweepCalendar(self.control.policy, self.unix_offset, hours)
-        self.excluded_loops = frozenset(self.control.policy.excluded_loops)
+    def set_fleet(self, fleet: FleetVersion) -> None:
+        if fleet is not self.fleet:
+            self.fleet = fleet
+            self._has_new_fleet.set()
+            self._has_new_fleet = asyncio.Event()
+            self._notify_listeners()
+
+    async def wait_for_fleet(self, version: int) -> None:
+        while self.fleet.version < version:
+            await self._has_new_fleet.wait()
 
 
 async def run_until_first_returns(*coroutines: Coroutine[Any, Any, object]) -> None:

@@ -2,7 +2,8 @@
 
 Each step reads the stored state and acts on it until that state changes or a write fails. All that a step
 needs is in the store, so a store error, an operator's command and a failover are handled in the same way:
-by starting the next step. Saved rounds continue in the meantime.
+by starting the next step. Saved rounds continue in the meantime. A fleet change ends no step: it is activated
+and reconciled beside the rounds.
 """
 
 import asyncio
@@ -17,6 +18,7 @@ from vantra.coordinator.membership.election import Leadership
 from vantra.coordinator.round_feed import ActiveRound
 from vantra.coordinator.sweeps.absences import LoopAbsences
 from vantra.coordinator.sweeps.component import Component
+from vantra.coordinator.sweeps.component_group import ComponentGroup
 from vantra.coordinator.sweeps.component_runner import ComponentRunner
 from vantra.coordinator.sweeps.context import (
     ClusterState,
@@ -24,7 +26,7 @@ from vantra.coordinator.sweeps.context import (
     run_until_first_returns,
 )
 from vantra.coordinator.sweeps.exoneration import reopen_exonerated_pairs
-from vantra.coordinator.sweeps.fleet_change import FleetChange
+from vantra.coordinator.sweeps.fleet_change import FleetActivator
 from vantra.coordinator.sweeps.lost_pairs import LostPairs
 from vantra.coordinator.sweeps.operations import (
     MAX_SCHEDULE_DELAY_SECONDS,
@@ -36,13 +38,15 @@ from vantra.coordinator.sweeps.operations import (
 )
 from vantra.coordinator.sweeps.progress import ProgressPublisher
 from vantra.coordinator.sweeps.receivers import SweepReceivers
+from vantra.coordinator.sweeps.reconciliation import FleetReconciler
 from vantra.coordinator.sweeps.rounds import SweepRounds
 from vantra.coordinator.sweeps.work import PairWork
+from vantra.coordinator.tasks import supervise_job
 from vantra.fleet.topology import Topology
 from vantra.planning.sweeps.effort import ComponentEffort
-from vantra.planning.sweeps.ledger import RoundUsage
+from vantra.planning.sweeps.ledger import SweepLedger, compute_takeover_seconds
 from vantra.planning.sweeps.rules import SweepRules, select_valid_limits
-from vantra.planning.sweeps.scope import count_pairs, expand_scope, split_components
+from vantra.planning.sweeps.scope import count_pairs, expand_scope
 from vantra.protocol.sweeps import SCHEDULE_ACTOR, Sweep, SweepCost, SweepProgress, SweepState
 from vantra.protocol.verdicts import DAY_SECONDS, UndecidedReason
 from vantra.store.history import HistoryRecord, build_history_put
@@ -56,40 +60,40 @@ FAILURE_RETRY_SECONDS = 5.0  # Event-loop time.
 CLOCK_CHECK_SECONDS = 60.0
 MAX_CALENDAR_ERROR_SECONDS = 2
 
-Finisher = tuple[ActiveRound, asyncio.Task[RoundUsage]]
-
 
 class SweepDriver:
     def __init__(self, cluster: ClusterState, rng: random.Random) -> None:
         self._cluster = cluster
         self._rng = rng
-        self._change: FleetChange | None = None
-        self._components: list[Component] = []
-        self._components_by_loop: dict[str, Component] = {}
-        self._components_version = 0
+        self._components = ComponentGroup(cluster)
 
     async def run(self, leadership: Leadership) -> None:
         self._fence = leadership.fence
         self._receivers = SweepReceivers(self._cluster, self._fence)
         self._rounds = SweepRounds(self._cluster, self._fence)
         self._diagnosis = self._cluster.create_diagnosis_work(self._rounds.amplitudes.values, self._fence)
+        self._activator = FleetActivator(self._cluster, self._rounds, self._fence)
+        self._reconciler = FleetReconciler(
+            self._cluster, self._receivers, self._rounds, self._fence, self._components.list_fleet_versions
+        )
         self._absences = LoopAbsences(self._cluster, self._receivers)
         self._lost_pairs = LostPairs(self._cluster, self._receivers)
         self._cluster.presence.add_listener(self._absences.record_presence)
-        self._cluster.presence.add_listener(self._notify_component)
-        self._cluster.quarantines.add_listener(self._notify_component)
+        self._cluster.presence.add_listener(self._components.notify_loop)
+        self._cluster.quarantines.add_listener(self._components.notify_loop)
         self._cluster.stops.add_listener(self._notify_components)
         try:
             await run_until_first_returns(
                 self._receivers.run(),
                 self._rounds.reports.run(),
                 self._rounds.amplitudes.run(),
+                supervise_job(self._activator.run),
                 self._run_steps(),
             )
         finally:
             self._cluster.presence.remove_listener(self._absences.record_presence)
-            self._cluster.presence.remove_listener(self._notify_component)
-            self._cluster.quarantines.remove_listener(self._notify_component)
+            self._cluster.presence.remove_listener(self._components.notify_loop)
+            self._cluster.quarantines.remove_listener(self._components.notify_loop)
             self._cluster.stops.remove_listener(self._notify_components)
 
     async def _run_steps(self) -> None:
@@ -113,24 +117,24 @@ class SweepDriver:
         await self._rounds.amplitudes.wait_until_loaded()
         await self._rounds.claim_rounds()
         control, control_guard = await cluster.sweeps.repository.load_control()
-        head, head_guard = await cluster.fleets.repository.load_head()
-        fleet = await cluster.fleets.resolve_head(head, head_guard)
+        head, _ = await cluster.fleets.repository.load_head()
+        self._receivers.fleet = fleet = await cluster.fleets.load_version(head.reconciled_version)
         context = SweepContext(
-            control,
-            head,
-            fleet,
-            [self._fence, control_guard, head_guard],
-            cluster.service_clock.get_unix_offset(),
+            control, fleet, [self._fence, control_guard], cluster.service_clock.get_unix_offset()
         )
-        await self._load_fleet_change(context)
         await self._cancel_disallowed_rounds(context)
         await self._absences.load_records()
-        sweep = control.active_sweep
         if head.reconciled_version != head.version:
             await run_until_first_returns(
-                self._wait_for_change(control_guard), self._reconcile_fleet(context)
+                self._wait_for_change(control_guard), self._reconciler.reconcile_receivers(context)
             )
-        elif control.replaced_sweep:
+            # A new control record may have interrupted the reconciliation.
+            require_commit(await cluster.store.commit(context.compares, []))
+        await self._advance_sweep(context, control_guard)
+
+    async def _advance_sweep(self, context: SweepContext, control_guard: Compare) -> None:
+        control, sweep = context.control, context.control.active_sweep
+        if control.replaced_sweep:
             await self._archive_sweep(context, control.replaced_sweep, replace(control, replaced_sweep=None))
         elif (
             sweep
@@ -148,10 +152,8 @@ class SweepDriver:
         else:
             await run_until_first_returns(
                 self._wait_for_change(control_guard),
-                self._wait_for_change(head_guard),
                 self._wait_for_clock_step(context),
                 self._absences.wait_for_return(context),
-                *([self._change.activate_version(cluster, context)] if self._change else []),
                 self._run_sweep(context, sweep) if sweep else self._start_scheduled_sweep(context),
             )
 
@@ -172,13 +174,6 @@ class SweepDriver:
             "The wall clock has moved: unix_offset=%d, was %d", clock.get_unix_offset(), context.unix_offset
         )
 
-    async def _load_fleet_change(self, context: SweepContext) -> None:
-        if not (version := context.head.pending_version):
-            self._change = None
-        elif not self._change or self._change.version != version:
-            fleet = await self._cluster.fleets.repository.load_pending()
-            self._change = await self._cluster.run_blocking(FleetChange, context.fleet, version, fleet)
-
     async def _cancel_disallowed_rounds(self, context: SweepContext) -> None:
         feed, sweep, now = (
             self._cluster.rounds,
@@ -191,21 +186,8 @@ class SweepDriver:
                 not (sweep and sweep.state is SweepState.RUNNING and sweep.id == plan.sweep_id)
                 or not context.excluded_loops.isdisjoint(active_round.index.holds)
                 or (now < plan.end and context.calendar.has_blackout(max(now, plan.start), plan.end))
-                or (self._change and self._change.affects_round(active_round))
             ):
                 await self._rounds.cancel_round(active_round)
-
-    async def _reconcile_fleet(self, context: SweepContext) -> None:
-        fleets, head, control = self._cluster.fleets, context.head, context.control
-        old = await fleets.load_version(head.reconciled_version)
-        # A sweep that is not yet opened must find its receivers in an earlier sweep.
-        sweep = control.active_sweep if control.is_opened else None
-        sweep = None if sweep and sweep.diagnosis else sweep  # A diagnosis opens no pair.
-        await self._receivers.reconcile_fleet(old.topology, context.fleet.topology, sweep)
-        await self._cluster.amplitudes.delete_outdated_amplitudes(context.fleet.topology, context.compares)
-        head = replace(head, reconciled_version=head.version)
-        require_commit(await fleets.repository.save_head(head, context.compares))
-        await self._apply_retention()
 
     async def _open_pairs(self, context: SweepContext, sweep: Sweep) -> None:
         control, topology = context.control, context.fleet.topology
@@ -219,18 +201,15 @@ class SweepDriver:
         control = replace(control, is_opened=True, pending_scope=None)
         require_commit(await self._cluster.sweeps.repository.save_control(control, context.compares))
 
-    async def _apply_retention(self) -> None:
-        cluster = self._cluster
-        versions = {x.sweep.fleet_version for x in await cluster.history.delete_expired_sweeps(self._fence)}
-        versions.update(active_round.fleet.version for active_round in cluster.rounds.rounds.values())
-        await cluster.fleets.repository.delete_unused_versions(versions, self._fence)
-
     async def _start_scheduled_sweep(self, context: SweepContext) -> None:
-        await self._apply_retention()
+        await self._reconciler.apply_retention(context)
         clock, control = self._cluster.service_clock, context.control
         earliest = find_busy_since(control, clock.get_time()) - MAX_SCHEDULE_DELAY_SECONDS
         start = find_scheduled_start(control, context.unix_offset, earliest)
-        await (asyncio.Event().wait() if start is None else clock.sleep_until(start))
+        await run_until_first_returns(
+            asyncio.Event().wait() if start is None else clock.sleep_until(start),
+            self._reconciler.follow_fleet(context),
+        )
         # A leader whose wall clock is up to a day behind must not find the same weekly time again.
         control = replace(control, scheduled_after=max(clock.get_time(), (start or 0.0) + DAY_SECONDS))
         if context.fleet.version:
@@ -247,7 +226,7 @@ class SweepDriver:
             await self._diagnosis.load_senders(sweep, context.fleet.version, sweep.diagnosis)
         work = self._get_work(sweep)
         await work.synchronize_demands()
-        await self._lost_pairs.reopen_detached_receivers(context.fleet.topology, sweep)
+        await self._lost_pairs.reopen_detached_receivers(context.fleet, sweep)
         active_rounds = await self._rounds.load_ledger(sweep.id)
         stored = require_commit((await self._cluster.sweeps.repository.load_control_with_progress()).sweep)
         previous = await self._cluster.sweeps.repository.load_cost() if sweep.kind == "full" else None
@@ -261,10 +240,21 @@ class SweepDriver:
             previous.cost if previous else None,
             await self._cluster.sweeps.repository.load_efforts(),
         )
+        initial_version = context.fleet.version
         await run_until_first_returns(
-            self._run_components(context, publisher, active_rounds), publisher.run()
+            self._run_components(context, publisher, active_rounds),
+            self._reconciler.follow_fleet(context),
+            publisher.run(),
+            # A diagnosis selects its couplings for one fleet version. Its rounds go on in the next step.
+            *([context.wait_for_fleet(initial_version + 1)] if sweep.diagnosis else []),
         )
-        if await self._lost_pairs.reopen_missing_pairs(context.fleet.topology, sweep):
+        await self._reconciler.reconcile_receivers(context)
+        if context.fleet.version != initial_version:
+            is_open = sweep.state is SweepState.RUNNING and work.select_open_demands(context.fleet.topology)
+            if sweep.diagnosis or is_open:
+                return
+            publisher.scope_size = await self._count_scope(context, sweep)
+        if await self._lost_pairs.reopen_missing_pairs(context.fleet, sweep):
             return
         if await reopen_exonerated_pairs(
             self._cluster,
@@ -292,67 +282,59 @@ class SweepDriver:
             return sweep.progress.pair_count
         if sweep.scope is None:
             return None
-        return sum(map(len, (await self._cluster.run_blocking(expand_scope, topology, sweep.scope)).values()))
+        senders = await self._cluster.run_blocking(expand_scope, topology, sweep.scope)
+        joined = {x for x, time in context.fleet.record.join_times.items() if time > sweep.started_at}
+        joined -= set(sweep.scope.loops)  # A retest that was added later may name them.
+        return sum(len(row - joined) for receiver, row in senders.items() if receiver not in joined)
 
     async def _run_components(
         self, context: SweepContext, publisher: ProgressPublisher, active_rounds: list[ActiveRound]
     ) -> None:
         """Return when no round is left and, unless the sweep is cancelled, no open pair."""
-        cluster, repository, sweep = self._cluster, self._cluster.sweeps.repository, publisher.sweep
-        await self._load_components(context.fleet)
-        limits = None
-        if sweep.has_plan:
-            stored_limits = await repository.load_limits()
-            limits = await cluster.run_blocking(select_valid_limits, context.fleet.topology, stored_limits)
-        reconfiguring_loops = self._change.affected_loops if self._change else frozenset()
-        rules = SweepRules(context.control.policy, self._rounds.ledger, limits, reconfiguring_loops)
+        cluster, sweep, ledger = self._cluster, publisher.sweep, self._rounds.ledger
+        limits = await cluster.sweeps.repository.load_limits() if sweep.has_plan else None
+
+        async def wait_for_changes() -> None:
+            await self._activator.wait_for_activation()
+            await context.wait_for_fleet(cluster.fleets.version)
+
+        async def create_runner(component: Component, fleet: FleetVersion) -> ComponentRunner:
+            topology = component.topology
+            valid_limits = limits and await cluster.run_blocking(select_valid_limits, topology, limits)
+            return ComponentRunner(
+                self._bind_diagnosis(component) if sweep.diagnosis else component,
+                fleet,
+                cluster,
+                context,
+                SweepRules(context.control.policy, ledger, valid_limits),
+                self._get_work(sweep),
+                self._rounds,
+                self._absences,
+                publisher,
+                self._rng,
+                publisher.efforts.get(component.id, ComponentEffort(0)),
+                wait_for_changes,
+            )
+
+        rules = SweepRules(context.control.policy, ledger)
         for active_round in active_rounds:
             if await cluster.run_blocking(rules.exceeds_budget, active_round.index.plan):
                 await self._rounds.cancel_round(active_round)
         async with asyncio.TaskGroup() as group:
-            finishers: dict[Component | None, list[Finisher]] = {}
-            for active_round in active_rounds:
-                task = group.create_task(self._rounds.finish_round(active_round))
-                for component in set(map(self._components_by_loop.get, active_round.index.holds)):
-                    finishers.setdefault(component, []).append((active_round, task))
-            for component in self._components if sweep.state is SweepState.RUNNING else ():
-                effort = publisher.efforts.get(component.id, ComponentEffort(0))
-                runner = ComponentRunner(
-                    self._bind_diagnosis(component) if sweep.diagnosis else component,
-                    cluster,
-                    context,
-                    rules,
-                    self._get_work(sweep),
-                    self._rounds,
-                    self._absences,
-                    publisher,
-                    self._rng,
-                    effort,
+            finishers = [(x, group.create_task(self._rounds.finish_round(x))) for x in active_rounds]
+            if sweep.state is SweepState.RUNNING:
+                await wait_for_changes()
+                await self._components.run_components(
+                    context, self._get_work(sweep), publisher, create_runner, finishers
                 )
-                group.create_task(self._run_component(runner, finishers.get(component, [])))
-        if sweep.state is SweepState.PAUSED:
+        if sweep.state is SweepState.RUNNING:
+            await cluster.service_clock.sleep_until(_find_release_time(context.fleet.topology, ledger))
+        elif sweep.state is SweepState.PAUSED:
             self._get_work(sweep).has_progress.set()
             await asyncio.Event().wait()
 
     def _bind_diagnosis(self, component: Component) -> Component:
         return component.replace_planner(self._diagnosis.create_planner(component.topology))
-
-    async def _run_component(self, runner: ComponentRunner, finishers: list[Finisher]) -> None:
-        if finishers:
-            await runner.restore_progress()
-        for active_round, finisher in finishers:
-            await runner.count_round(active_round, await finisher)
-        await runner.run()
-        # A loop that missed a cancellation holds until its planned end, and every loop then ramps back.
-        hold_ends = map(self._rounds.ledger.get_last_hold_end, runner.component.topology.loops)
-        last_hold_end = max(filter(None, hold_ends), default=0.0)
-        await self._cluster.service_clock.sleep_until(last_hold_end + 2 * runner.component.takeover_seconds)
-
-    async def _load_components(self, fleet: FleetVersion) -> None:
-        if self._components_version != fleet.version:
-            self._components = await self._cluster.run_blocking(_build_components, fleet.topology)
-            self._components_by_loop = {x: c for c in self._components for x in c.topology.loops}
-            self._components_version = fleet.version
 
     async def _finish_sweep(self, context: SweepContext, sweep: Sweep, progress: SweepProgress) -> None:
         cluster = self._cluster
@@ -388,22 +370,21 @@ class SweepDriver:
     async def _archive_sweep(self, context: SweepContext, sweep: Sweep, control: SweepControl) -> None:
         """Save the live map as that of the finished `sweep`, and publish it together with `control`."""
         cluster, sweep = self._cluster, replace(sweep, fleet_version=context.fleet.version)
-        shards = await cluster.snapshots.encode_archive()
+        await self._reconciler.save_snapshot(context.fleet)
+        shards = await cluster.snapshots.encode_archive(context.fleet)
         require_commit(await cluster.history.save_archive(sweep.id, shards, context.compares))
         put = build_history_put(HistoryRecord(sweep, sum(map(len, shards)), len(shards)))
         require_commit(await cluster.sweeps.repository.save_control(control, context.compares, None, [put]))
         logger.info("Sweep %d is %s: %r", sweep.id, sweep.state, sweep.progress)
 
-    def _notify_component(self, loop_id: str) -> None:
-        if component := self._components_by_loop.get(loop_id):
-            component.has_new_conditions.set()
-
     def _notify_components(self) -> None:
         self._receivers.has_progress.set()
         self._diagnosis.has_progress.set()
-        for component in self._components:
-            component.has_new_conditions.set()
+        self._components.notify_components()
 
 
-def _build_components(topology: Topology) -> list[Component]:
-    return [Component(part) for part in split_components(topology) if part.loops]
+def _find_release_time(topology: Topology, ledger: SweepLedger) -> float:
+    """A loop that missed a cancellation holds until its planned end, and every loop then ramps back."""
+    last_hold_end = max(filter(None, map(ledger.get_last_hold_end, topology.loops)), default=0.0)
+    takeovers = (compute_takeover_seconds(loop, topology.settings) for loop in topology.loops.values())
+    return last_hold_end + 2 * max(takeovers, default=0.0)

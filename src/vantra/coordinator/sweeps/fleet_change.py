@@ -1,122 +1,244 @@
-"""The leader's activation of a pending fleet version."""
+"""The leader's activation of requested fleet changes, loop by loop.
+
+- A loop that joins, and a harmless edit, take effect at once.
+- A restriction, move or removal cancels the loop's experiments at once, and waits only for its open lease.
+- Any other change takes effect between the loop's rounds.
+
+Settings that forbid the planned rounds cancel them, and take effect once no lease is active.
+The activation of a change and the save of a round exclude each other, so neither misses the other.
+"""
 
 import asyncio
-from contextlib import suppress
+import logging
+from collections.abc import Collection, Mapping
+from contextlib import aclosing, suppress
 
 import msgspec
 
 from vantra.coordinator.fleet_registry import FleetVersion
 from vantra.coordinator.round_feed import ActiveRound
-from vantra.coordinator.sweeps.context import ClusterState, SweepContext
+from vantra.coordinator.sweeps.context import ClusterState
+from vantra.coordinator.sweeps.rounds import SweepRounds
+from vantra.coordinator.tasks import wait_for_event
 from vantra.detection.receiver import summarize_channels
-from vantra.fleet.difference import compute_difference
-from vantra.fleet.model import Fleet
-from vantra.fleet.topology import ProbeChange, Topology, UnitChange
-from vantra.planning.sweeps.scope import list_neighborhood, list_reconfigured_loops
+from vantra.fleet.difference import compute_patch_difference
+from vantra.fleet.patch import FleetPatch
+from vantra.fleet.topology import Topology
+from vantra.planning.sweeps.patch_review import PatchReview, review_patch, split_patch
+from vantra.protocol.fleets import PendingChange, PendingChanges, PendingReason
 from vantra.protocol.records import Lease, LeaseState
 from vantra.store.codec import SkipCorruptRecord
-from vantra.store.fleets import FleetRecord
+from vantra.store.fleet_queue import (
+    QUEUE_COUNTER_KEY,
+    FleetQueue,
+    QueueCounter,
+    QueueStatus,
+    build_counter_put,
+)
+from vantra.store.fleet_records import FleetDelta
+from vantra.store.interface import Compare, StoreError
+from vantra.store.mirror import RETRY_SECONDS, follow_prefix
 from vantra.store.sweeps import require_commit
 
-# Event-loop seconds between checks of the open leases; the interval doubles.
+logger = logging.getLogger(__name__)
+
+# Event-loop seconds between checks of the leases for which a change waits; the interval doubles.
 MIN_CHECK_SECONDS = 0.25
 MAX_CHECK_SECONDS = 8.0
+MAX_REQUEST_COUNT = 32  # Their deletion must fit one transaction.
+MAX_LISTED_COUNT = 100
+
+_Waits = dict[str | None, tuple[PendingReason, str]]  # By loop id, or None for the settings.
 
 
-class FleetChange:
-    """The constructor is CPU-bound."""
+def _describe_lease(lease: Lease) -> tuple[PendingReason, str]:
+    if lease.state is LeaseState.ACTIVE:
+        return PendingReason.LEASE, f"the push of experiment {lease.experiment_id} is ending"
+    return PendingReason.QUARANTINE, (
+        f"the lease of experiment {lease.experiment_id} has expired without a proof of neutral; "
+        "see `vantra quarantine list`"
+    )
 
-    def __init__(self, current: FleetVersion, version: int, fleet: Fleet) -> None:
-        self.version = version
-        self._current = current
-        self._topology = Topology(fleet)
-        self._difference = compute_difference(current.record.fleet, fleet)
-        self._reconfigured_loops = list_reconfigured_loops(current.topology, self._difference)
-        # These loops must not be in a round when the change takes effect.
-        self.affected_loops = list_neighborhood([current.topology, self._topology], self._reconfigured_loops)
 
-    def affects_round(self, active_round: ActiveRound) -> bool:
-        return not self.affected_loops.isdisjoint(active_round.index.holds)
+class FleetActivator:
+    def __init__(self, cluster: ClusterState, rounds: SweepRounds, fence: Compare) -> None:
+        self._cluster = cluster
+        self._rounds = rounds
+        self._fence = fence
+        self._reasons: set[PendingReason] = set()  # Of the last examination.
+        self._has_pending_settings = False
+        self._has_claimed_rounds = False
+        self._is_due = asyncio.Event()
+        self._started_count = self._finished_count = 0  # Examinations.
+        self._has_finished = asyncio.Condition()
 
-    async def activate_version(self, cluster: ClusterState, context: SweepContext) -> None:
-        """Wait until the affected rounds are finished and the affected leases closed, and then save."""
-        noise_units = await self._load_noise_units(cluster)
-        while any(map(self.affects_round, cluster.rounds.rounds.values())):
-            await cluster.rounds.wait_for_update()
+    async def run(self) -> None:
+        self._cluster.rounds.add_listener(self._notice_round)
+        try:
+            async with asyncio.TaskGroup() as group:
+                group.create_task(self._examine_continuously())
+                async with aclosing(follow_prefix(self._cluster.store, QUEUE_COUNTER_KEY)) as updates:
+                    async for _ in updates:
+                        self._is_due.set()
+        finally:
+            self._cluster.rounds.remove_listener(self._notice_round)
+
+    async def wait_for_activation(self) -> None:
+        """Return once the changes that waited for a finished round are in force, and no settings wait."""
+        count = 1
+        if PendingReason.ROUND in self._reasons:
+            count = self._started_count + 1
+            self._is_due.set()
+        async with self._has_finished:
+            await self._has_finished.wait_for(
+                lambda: self._finished_count >= count and not self._has_pending_settings
+            )
+
+    def _notice_round(self, _: ActiveRound) -> None:
+        if PendingReason.ROUND in self._reasons:
+            self._is_due.set()
+
+    async def _examine_continuously(self) -> None:
         interval_seconds = MIN_CHECK_SECONDS
-        while any(map(self._affects_lease, await cluster.leases.list_open_leases())):
-            await asyncio.sleep(interval_seconds)
-            interval_seconds = min(2 * interval_seconds, MAX_CHECK_SECONDS)
-        record = await cluster.run_blocking(self._build_record, cluster.service_clock.get_time(), noise_units)
+        while True:
+            if self._reasons - {PendingReason.ROUND}:
+                await wait_for_event(self._is_due, interval_seconds)
+            else:
+                await self._is_due.wait()
+            is_woken = self._is_due.is_set()
+            interval_seconds = MIN_CHECK_SECONDS if is_woken else min(2 * interval_seconds, MAX_CHECK_SECONDS)
+            self._is_due.clear()
+            self._started_count += 1
+            try:
+                await self._examine_queue()
+            except StoreError as error:
+                logger.debug("Examining the fleet's changes again after %r", error)
+                self._has_claimed_rounds = False
+                self._is_due.set()
+                await asyncio.sleep(RETRY_SECONDS)
+                continue
+            async with self._has_finished:
+                self._finished_count = self._started_count
+                self._has_finished.notify_all()
+
+    async def _examine_queue(self) -> None:
+        cluster, rounds = self._cluster, self._rounds
+        async with rounds.write_lock:
+            queue = await cluster.fleets.queue.load_queue(MAX_REQUEST_COUNT)
+            if not queue.requests and queue.pending.is_empty:
+                rounds.restrictions, self._reasons, self._has_pending_settings = FleetPatch(), set(), False
+                return
+            if not self._has_claimed_rounds:
+                await rounds.claim_counter()
+                self._has_claimed_rounds = True
+            current = await cluster.fleets.resolve_head(queue.head, queue.head_guard)
+            review = await cluster.run_blocking(review_patch, current.topology, queue.merge_patches())
+            rounds.restrictions = review.restrictions
+            for active_round in list(cluster.rounds.rounds.values()):
+                await rounds.restrict_round(active_round, review.restrictions)
+            waits = await self._list_waits(current.topology, review)
+            ready, pending = split_patch(current.topology, review.patch, waits.keys())
+            # No round may have been saved since the feed was read.
+            compares = [self._fence, rounds.counter_guard]
+            await self._activate_patch(queue, current, ready, pending.is_empty, compares)
+            rounds.restrictions = split_patch(current.topology, review.restrictions, waits.keys())[1]
+            version = max([queue.status.examined_version, *queue.requests])
+            status = QueueStatus(version, self._summarize_waits(waits, queue.status.changes))
+            if queue.requests or (pending, status) != (queue.pending, queue.status):
+                require_commit(await cluster.fleets.queue.replace_requests(queue, pending, status, compares))
+        self._reasons, self._has_pending_settings = {reason for reason, _ in waits.values()}, None in waits
+        if version < queue.counter.requested_version:
+            self._is_due.set()
+
+    async def _list_waits(self, topology: Topology, review: PatchReview) -> _Waits:
+        """Call it after the cancellation of the restricted experiments, so that no grant can follow."""
+        cluster, waits = self._cluster, _Waits()
+        if review.restrictions.settings or review.successors:
+            leases = await cluster.leases.list_open_leases()
+        else:
+            leases = await cluster.leases.repository.read_open_leases(review.reconfigured_loops)
+        for lease in leases:
+            if lease.sender in review.reconfigured_loops:
+                waits[lease.sender] = _describe_lease(lease)
+            if locks := review.list_new_locks(topology, lease):
+                await self._extend_lease(lease, locks)
+            if review.restrictions.settings and lease.state is LeaseState.ACTIVE:
+                waits[None] = _describe_lease(lease)
+        if None in waits:  # The loops were validated with the new settings.
+            return (
+                dict.fromkeys(review.patch.loops, (PendingReason.SETTINGS, "new settings come first")) | waits
+            )
+        unrestricted_loops = review.reconfigured_loops.keys() - review.restrictions.loops.keys()
+        for round_id, active_round in cluster.rounds.rounds.items():
+            holds = () if active_round.is_cancelled else active_round.index.holds
+            for loop_id in sorted(x for x in unrestricted_loops if x in holds):
+                waits[loop_id] = PendingReason.ROUND, f"the loop takes part in round {round_id}"
+        return waits
+
+    async def _extend_lease(self, lease: Lease, locks: Collection[str]) -> None:
+        """Its push may already act on `locks`. Take the free ones, and end the pushes that own the others."""
+        owner_ids = require_commit(
+            await self._cluster.leases.repository.add_locks(lease.experiment_id, locks)
+        )
+        for active_round in list(self._cluster.rounds.rounds.values()):
+            await self._rounds.cancel_experiments(
+                active_round, [x for x in owner_ids if x in active_round.index.experiments]
+            )
+
+    async def _activate_patch(
+        self,
+        queue: FleetQueue,
+        current: FleetVersion,
+        patch: FleetPatch,
+        is_complete: bool,
+        compares: list[Compare],
+    ) -> None:
+        """A version has the number of the last request that it includes, or a new one if that is used."""
+        cluster, counter, operations = self._cluster, queue.counter, []
+        version = max([queue.status.examined_version, *queue.requests])
+        if patch.is_empty and not (is_complete and version > current.version):
+            return
+        if version <= current.version:
+            if counter.version > current.version:  # A later request remains to be examined.
+                raise StoreError(f"version {counter.version} is not among the first {MAX_REQUEST_COUNT}")
+            version = counter.version + 1
+            operations.append(build_counter_put(QueueCounter(version, counter.requested_version)))
+            compares = [*compares, queue.counter_guard]
+        difference = await cluster.run_blocking(compute_patch_difference, current.topology, patch)
+        noise_units = await self._load_noise_units(current.topology, patch)
+        delta = FleetDelta(
+            version,
+            current.version,
+            cluster.service_clock.get_time(),
+            patch,
+            difference.invalidated_senders,
+            difference.invalidated_receivers,
+            noise_units,
+        )
         repository = cluster.fleets.repository
         require_commit(
-            await repository.activate_version(context.head, self.version, record, context.compares)
+            await repository.activate_delta(queue.head, delta, [*compares, queue.head_guard], operations)
         )
+        await cluster.fleets.load_current()
 
-    def _affects_lease(self, lease: Lease) -> bool:
-        old, new, sender = self._current.topology, self._topology, lease.sender
-        if sender not in self._reconfigured_loops:
-            return False
-        if lease.state is LeaseState.ACTIVE or old.loops.get(sender) != new.loops.get(sender):
-            return True
-        # Only the settings change. A quarantine, which can last for days, then matters only for its locks.
-        return old.list_locks(sender) != new.list_locks(sender)
-
-    async def _load_noise_units(self, cluster: ClusterState) -> dict[tuple[str, str], float]:
-        """Return them by loop and channel id, for the remaining loops that lose a channel or its unit."""
-        old, noise_units = self._current.topology, dict[tuple[str, str], float]()
-        for loop_id in self._difference.changed_loops:
-            before, after = (
-                {(x.id, x.unit) for x in topology.loops[loop_id].channels}
-                for topology in (old, self._topology)
-            )
-            if before <= after:
+    async def _load_noise_units(self, old: Topology, patch: FleetPatch) -> dict[str, dict[str, float]]:
+        noise_units = {}
+        for loop_id, after in patch.loops.items():
+            if not (after and (before := old.loops.get(loop_id))):
+                continue
+            if {(x.id, x.unit) for x in before.channels} <= {(x.id, x.unit) for x in after.channels}:
                 continue
             # Unreadable evidence must not block the activation.
             with SkipCorruptRecord(loop_id), suppress(msgspec.DecodeError):
-                if state := (await cluster.receivers.load_receiver(loop_id)).state:
-                    summaries = summarize_channels(state, old.loops[loop_id], old.settings)
-                    noise_units |= {(loop_id, name): float(x.noise_unit) for name, x in summaries.items()}
+                if state := (await self._cluster.receivers.load_receiver(loop_id)).state:
+                    summaries = summarize_channels(state, before, old.settings)
+                    noise_units[loop_id] = {name: float(x.noise_unit) for name, x in summaries.items()}
         return noise_units
 
-    def _build_record(self, now: float, noise_units: dict[tuple[str, str], float]) -> FleetRecord:
-        """A loop that returns to the fleet may have changed meanwhile, and its diagnosis is retained."""
-        old, difference, loops = self._current.record, self._difference, self._topology.loops
-        goal_versions = {x: version for x, version in old.goal_change_versions.items() if x in loops}
-        unit_changes = dict(old.unit_changes)
-        for loop_id in (*difference.changed_loops, *difference.removed_loops):
-            channels = {x.id: x for x in loops[loop_id].channels} if loop_id in loops else {}
-            old_channels = self._current.topology.loops[loop_id].channels
-            added_ids = tuple(sorted(channels.keys() - {x.id for x in old_channels}))
-            for before in old_channels:
-                after = channels.get(before.id)
-                if after and after.goal != before.goal:
-                    goal_versions[loop_id] = self.version
-                if not after or after.unit != before.unit:
-                    successors = (before.id,) if after else added_ids
-                    change = UnitChange(
-                        before.id, before.unit, now, successors, noise_units.get((loop_id, before.id))
-                    )
-                    unit_changes[loop_id] = (*unit_changes.get(loop_id, ()), change)
-        probe_changes = dict(old.probe_changes)
-        for loop_id in (*difference.invalidated_senders, *difference.removed_loops):
-            if (loop := self._current.topology.loops[loop_id]).parameters:
-                probe_change = ProbeChange(loop.parameters, loop.probes, now)
-                probe_changes[loop_id] = (*probe_changes.get(loop_id, ()), probe_change)
-        senders = difference.invalidated_senders + difference.added_loops
-        receivers = difference.invalidated_receivers + difference.added_loops
-        return FleetRecord(
-            self._topology.fleet,
-            self._update_change_times(old.sender_change_times, senders, now),
-            self._update_change_times(old.receiver_change_times, receivers, now),
-            goal_versions,
-            unit_changes,
-            probe_changes,
-        )
-
-    def _update_change_times(
-        self, times: dict[str, float], loop_ids: tuple[str, ...], now: float
-    ) -> dict[str, float]:
-        return {x: time for x, time in times.items() if x in self._topology.loops} | dict.fromkeys(
-            loop_ids, now
-        )
+    def _summarize_waits(
+        self, waits: Mapping[str | None, tuple[PendingReason, str]], previous: PendingChanges
+    ) -> PendingChanges:
+        now, times = self._cluster.service_clock.get_time(), {x.loop: x.since for x in previous.items}
+        changes = [PendingChange(x, *wait, times.get(x, now)) for x, wait in waits.items()]
+        changes.sort(key=lambda x: (x.reason is not PendingReason.QUARANTINE, x.loop or ""))
+        return PendingChanges(len(changes), tuple(changes[:MAX_LISTED_COUNT]))

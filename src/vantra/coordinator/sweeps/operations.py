@@ -359,8 +359,17 @@ class SweepService:
             if await self._save_control(replace(control, policy=policy), [guard, progress_guard], writes):
                 return policy
 
-    async def get_sweep(self, sweep_id: int) -> Sweep:
+    async def _load_current_control(self) -> SweepControl:
+        """The stored forecast may be older than the planned rounds, or than the present."""
         control = await self.repository.load_control_with_progress()
+        if not (sweep := control.active_sweep) or (end := sweep.progress.expected_end_at) is None:
+            return control
+        round_ends = (x.index.plan.end for x in self._rounds.rounds.values() if not x.is_cancelled)
+        progress = replace(sweep.progress, expected_end_at=max(end, self._clock.get_time(), *round_ends))
+        return replace(control, sweep=replace(sweep, progress=progress))
+
+    async def get_sweep(self, sweep_id: int) -> Sweep:
+        control = await self._load_current_control()
         for sweep in (control.sweep, control.replaced_sweep):
             if sweep and sweep.id == sweep_id:
                 return sweep
@@ -368,7 +377,7 @@ class SweepService:
 
     async def list_sweeps(self) -> list[Sweep]:
         """Return the active sweep and the retained ones, newest first."""
-        control = await self.repository.load_control_with_progress()
+        control = await self._load_current_control()
         sweeps = {x.id: x for x in (control.active_sweep, control.replaced_sweep) if x}
         sweeps |= {record.sweep.id: record.sweep for record in await self._history.list_records()}
         return [sweeps[sweep_id] for sweep_id in sorted(sweeps, reverse=True)]
@@ -384,8 +393,9 @@ class SweepService:
                 await asyncio.sleep(RETRY_SECONDS)
 
     async def get_status(self) -> SweepStatus:
-        control = await self.repository.load_control_with_progress()
+        control = await self._load_current_control()
         loop_count = len((await self._fleets.load_current()).topology.loops)
+        pending_changes = await self._fleets.load_pending_changes()
         unix_offset, now = self._clock.get_unix_offset(), self._clock.get_time()
         window_start, _ = SweepCalendar(control.policy, unix_offset).find_window(now) or (now, now)
         plans = [x.index.plan for x in self._rounds.rounds.values() if not x.is_cancelled]
@@ -403,6 +413,7 @@ class SweepService:
             window_start if window_start > now else None,
             next_round_at,
             idle_reason,
+            pending_changes,
         )
 
     def list_held_loops(self) -> list[HeldLoop]:

@@ -50,6 +50,7 @@ class PolicyUpdates:
 
     async def share_changes(
         self,
+        fleet_version: int,
         changes: Mapping[str, dict[str, LagPolicy]],
         demand_revisions: Mapping[str, int],
         is_final: bool,
@@ -60,12 +61,12 @@ class PolicyUpdates:
         if len(changes) < MIN_SHARED_COUNT:
             return list(changes)
         items = [(x, (demand_revisions.get(x, 0), policies)) for x, policies in changes.items()]
-        starts, saved_ids, version = iter(range(0, len(items), BATCH_SIZE)), set[str](), self._fleets.version
+        starts, saved_ids = iter(range(0, len(items), BATCH_SIZE)), set[str]()
 
         async def send_batches(node_name: str) -> None:
             for start in starts:
                 batch = dict(items[start : start + BATCH_SIZE])
-                request = _PolicyRequest(version, batch, is_final, time, fence)
+                request = _PolicyRequest(fleet_version, batch, is_final, time, fence)
                 try:
                     saved_ids.update(await self._peers.call_method(node_name, _APPLY_POLICIES, request))
                 except StoreError:

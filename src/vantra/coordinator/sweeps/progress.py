@@ -36,6 +36,10 @@ class ComponentProgress:
     deadline_warning: DeadlineWarning | None = None
     awaited_time: float | None = None
 
+    def clear_forecast(self) -> None:
+        self.end_seconds = self.deadline_warning = self.awaited_time = None
+        self.remaining_held_seconds, self.waiting_for = 0.0, Counter()
+
 
 class ProgressPublisher:
     """Serves one step of the driver."""
@@ -55,11 +59,11 @@ class ProgressPublisher:
         self.sweep = sweep
         self.components: dict[str, ComponentProgress] = {}
         self.efforts = efforts  # By component id, as stored.
+        self.scope_size = scope_size
         self._cluster = cluster
         self._context = context
         self._receivers = receivers
         self._ledger = ledger
-        self._scope_size = scope_size
         self._previous_cost = previous_cost
         self._active_seconds = sweep.progress.active_seconds
         self._counted_at = sweep.progress.counted_at
@@ -99,7 +103,7 @@ class ProgressPublisher:
         await self._receivers.synchronize_demands()
         control, progress = self._context.control, self._count_pairs()
         # Pairs of the scope that were never opened are in `undecided_count`.
-        is_opened = control.is_opened and not (control.pending_scope and self._scope_size)
+        is_opened = control.is_opened and not (control.pending_scope and self.scope_size)
         count = progress.open_count + (0 if is_opened else progress.undecided_count)
         if progress.pair_count < self.sweep.progress.pair_count:  # A full store has lost open demands.
             count = max(count, self.sweep.progress.open_count)
@@ -169,4 +173,4 @@ class ProgressPublisher:
         )
 
     def _count_pairs(self) -> SweepProgress:
-        return self._receivers.add_pair_counts(self._ledger.totals, self.sweep.id, self._scope_size)
+        return self._receivers.add_pair_counts(self._ledger.totals, self.sweep.id, self.scope_size)

@@ -2,26 +2,27 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
+from functools import partial
 
 import msgspec
 from msgspec.structs import replace
 
 from vantra.coordinator.sweeps.context import ClusterState
-from vantra.coordinator.sweeps.opening import ReceiverUpdater, Transform
+from vantra.coordinator.sweeps.opening import ReceiverUpdater
+from vantra.coordinator.sweeps.shared_lock import SharedLock
 from vantra.detection.receiver import abandon_pairs, apply_lag_policies, open_pairs, resume_pairs
 from vantra.detection.reconfiguration import (
     apply_hold_cap,
     discard_channels,
-    list_active_senders,
     reindex_responses,
     restart_pairs,
 )
-from vantra.fleet.difference import compute_difference, list_unchanged_channels
+from vantra.fleet.difference import list_unchanged_channels
 from vantra.fleet.topology import Topology
 from vantra.planning.rounds.policies import LagTotals, update_policies
+from vantra.planning.sweeps.changed_pairs import ChangedPairs
 from vantra.planning.sweeps.returns import ReturnedLoops
-from vantra.planning.sweeps.scope import expand_scope, list_changed_pairs
 from vantra.protocol.sweeps import Sweep, SweepProgress
 from vantra.protocol.verdicts import ReceiverDemand, ReceiverState, UndecidedReason
 from vantra.store.batching import BATCH_SIZE
@@ -37,6 +38,9 @@ RECEIVERS_PER_READ = 128
 class SweepReceivers:
     def __init__(self, cluster: ClusterState, fence: Compare) -> None:
         self.has_progress = asyncio.Event()
+        self.fleet = cluster.fleets.current  # The driver sets the version whose pairs the states hold.
+        # A reconciliation holds it exclusively, so that no other update uses a version that a state has left.
+        self.fleet_lock = SharedLock()
         self._cluster = cluster
         self._fence = fence
         self._updater = ReceiverUpdater(cluster.receivers, [fence])
@@ -52,8 +56,8 @@ class SweepReceivers:
     async def synchronize_demands(self) -> None:
         """Wait until `demands` reflects every save that has committed."""
         await self._wait_for_barrier()
-        if corrupt_ids := sorted(self._mirror.corrupt_names & self._cluster.fleets.topology.loops.keys()):
-            await self.rebuild_demands(self._cluster.fleets.topology, corrupt_ids)
+        if corrupt_ids := sorted(self._mirror.corrupt_names & self.fleet.topology.loops.keys()):
+            await self.rebuild_demands(self.fleet.topology, corrupt_ids)
 
     async def _wait_for_barrier(self) -> None:
         revision = await self._cluster.receivers.write_demand_barrier(self._fence)
@@ -102,11 +106,10 @@ class SweepReceivers:
         return pairs
 
     async def rebuild_demands(self, topology: Topology, receiver_ids: Sequence[str]) -> None:
-        """Derive the demands from the states again, in the layout of this release and of `topology`."""
+        """Derive the demands from the states again, in the layout of this release and of `fleet`."""
         await self.update_receivers(
-            topology,
             receiver_ids,
-            lambda x, state: state and open_pairs(topology, x, state, state.sweep_id, ()),
+            lambda current, x, state: state and open_pairs(current, x, state, state.sweep_id, ()),
         )
 
     async def update_hold_caps(self, topology: Topology) -> None:
@@ -121,7 +124,7 @@ class SweepReceivers:
                 caps[loop_id] = cap
         if caps:
             await self.update_receivers(
-                topology, list(caps), lambda x, state: state and apply_hold_cap(topology, state, caps[x])
+                list(caps), lambda current, x, state: state and apply_hold_cap(current, state, caps[x])
             )
 
     async def update_lag_policies(self, topology: Topology, is_final: bool) -> bool:
@@ -134,13 +137,17 @@ class SweepReceivers:
             return True
         if changes:
             now = self._cluster.service_clock.get_time()
-            remaining_ids = await self._cluster.policy_updates.share_changes(
-                changes, self._mirror.revisions, is_final, now, self._fence
-            )
+            async with self.fleet_lock.acquire_shared():
+                fleet = self.fleet
+                changes = {x: policies for x, policies in changes.items() if x in fleet.topology.loops}
+                remaining_ids = await self._cluster.policy_updates.share_changes(
+                    fleet.version, changes, self._mirror.revisions, is_final, now, self._fence
+                )
             await self.update_receivers(
-                topology,
                 remaining_ids,
-                lambda x, state: state and apply_lag_policies(topology, state, changes[x], is_final, now),
+                lambda current, x, state: (
+                    state and apply_lag_policies(current, state, changes[x], is_final, now)
+                ),
             )
         return bool(changes)
 
@@ -156,73 +163,71 @@ class SweepReceivers:
         self, topology: Topology, sweep: Sweep, senders: Mapping[str, Collection[str]]
     ) -> None:
         await self.update_receivers(
-            topology,
             sorted(senders),
-            lambda x, state: open_pairs(topology, x, state, sweep.id, senders[x], sweep.started_at),
+            lambda current, x, state: open_pairs(current, x, state, sweep.id, senders[x], sweep.started_at),
         )
 
     async def resume_pairs(
         self, topology: Topology, sweep: Sweep, senders: Mapping[str, Collection[str]]
     ) -> None:
         await self.update_receivers(
-            topology,
             sorted(senders),
-            lambda x, state: resume_pairs(topology, x, state, sweep.id, senders[x], sweep.started_at),
+            lambda current, x, state: resume_pairs(current, x, state, sweep.id, senders[x], sweep.started_at),
         )
 
     async def abandon_pairs(
         self, topology: Topology, reasons: Mapping[str, Mapping[str, UndecidedReason]]
     ) -> None:
         await self.update_receivers(
-            topology, list(reasons), lambda x, state: state and abandon_pairs(topology, state, reasons[x])
+            list(reasons), lambda current, x, state: state and abandon_pairs(current, state, reasons[x])
         )
 
     async def abandon_all_pairs(self, topology: Topology, reason: UndecidedReason) -> None:
         await self.synchronize_demands()
         await self.update_receivers(
-            topology,
             # A full store loses its open demands; see `full_store`.
             [x for x in topology.loops if x not in self.demands or self.demands[x].open_count],
-            lambda _, state: (
-                state and abandon_pairs(topology, state, dict.fromkeys(state.open_senders, reason))
+            lambda current, _, state: (
+                state and abandon_pairs(current, state, dict.fromkeys(state.open_senders, reason))
             ),
         )
 
-    async def reconcile_fleet(self, old: Topology, new: Topology, sweep: Sweep | None) -> None:
-        """Remove the pairs that `new` lacks, restart its changed ones, and open those that `sweep` covers."""
-        run_blocking = self._cluster.run_blocking
-        difference = await run_blocking(compute_difference, old.fleet, new.fleet)
-        changed_pairs = await run_blocking(list_changed_pairs, old, new, difference)
-        scope = await run_blocking(expand_scope, new, sweep.scope) if sweep and sweep.scope else None
-
-        changed_senders = set(difference.invalidated_senders)
-        changed_receivers = set(difference.invalidated_receivers)
+    async def reconcile_fleet(self, pairs: ChangedPairs, sweep: Sweep | None) -> None:
+        """Remove the pairs that the new fleet lacks, and restart its changed ones. Needs `fleet_lock`."""
+        old, new = pairs.old, pairs.new
 
         def reconcile_receiver(receiver: str, state: ReceiverState | None) -> ReceiverState | None:
+            if state is None:
+                return None
             if receiver not in new.loops:
                 # This tombstone keeps versions increasing if the loop joins again.
-                return state and ReceiverState(
-                    receiver, 0, state.version + 1, state.last_round_id, (), (), {}, b""
-                )
-            changed = changed_pairs[receiver]
-            if state and receiver in changed_receivers:
+                return ReceiverState(receiver, 0, state.version + 1, state.last_round_id, (), (), {}, b"")
+            restarted = pairs.list_restarted_senders(receiver)
+            if receiver in pairs.changed_receivers:
                 state = discard_channels(state, list_unchanged_channels(old, new, receiver))
-            if state and state.evidence and not changed_senders.isdisjoint(changed):
-                state = reindex_responses(old, new, state, changed_senders)
-            is_active = sweep and state and state.sweep_id == sweep.id
-            if sweep and (scope is None or receiver in scope or is_active):
-                opened = changed if scope is None else changed.intersection(scope.get(receiver, ()))
-                if state and is_active:  # The return of a loop opens pairs outside the scope.
-                    opened |= changed & list_active_senders(state)
-                return restart_pairs(new, receiver, state, sweep.id, changed, opened, sweep.started_at)
-            return state and restart_pairs(new, receiver, state, state.sweep_id, changed, set(), 0.0)
+            if state.evidence and not pairs.changed_senders.isdisjoint(restarted):
+                state = reindex_responses(old, new, state, pairs.changed_senders & restarted)
+            if not (sweep and state.sweep_id == sweep.id):
+                return restart_pairs(new, receiver, state, state.sweep_id, restarted, set(), 0.0)
+            opened = pairs.select_opened_senders(state, restarted)
+            state = restart_pairs(new, receiver, state, sweep.id, restarted, opened, sweep.started_at)
+            if senders := pairs.select_exhausted_senders(receiver, state.open_senders):
+                return abandon_pairs(new, state, dict.fromkeys(senders, UndecidedReason.FLEET_CHANGED))
+            return state
 
-        await self.update_receivers(new, [*changed_pairs, *difference.removed_loops], reconcile_receiver)
+        await self._updater.update_receivers(new, pairs.receiver_ids, reconcile_receiver)
+        await self._wait_for_barrier()
 
     async def update_receivers(
-        self, topology: Topology, receiver_ids: Sequence[str], transform: Transform
+        self,
+        receiver_ids: Sequence[str],
+        transform: Callable[[Topology, str, ReceiverState | None], ReceiverState | None],
     ) -> None:
-        await self._updater.update_receivers(topology, receiver_ids, transform)
+        """`transform` gets the topology of `fleet`, which may be newer than the caller's."""
+        async with self.fleet_lock.acquire_shared():
+            topology = self.fleet.topology
+            receiver_ids = [x for x in receiver_ids if x in topology.loops]
+            await self._updater.update_receivers(topology, receiver_ids, partial(transform, topology))
         await self._wait_for_barrier()
 
     def _count_change(self, _: str, old: ReceiverDemand | None, new: ReceiverDemand | None) -> None:

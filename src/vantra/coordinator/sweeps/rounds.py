@@ -3,10 +3,12 @@
 import asyncio
 import math
 from collections import Counter
+from collections.abc import Collection
 from functools import partial
 
 from vantra.clock import sleep_for
 from vantra.coordinator.analysis.outcomes import RoundOutcome
+from vantra.coordinator.fleet_registry import FleetVersion
 from vantra.coordinator.round_feed import ActiveRound
 from vantra.coordinator.safety.guardrails import has_guardrail
 from vantra.coordinator.sweeps.context import (
@@ -16,7 +18,9 @@ from vantra.coordinator.sweeps.context import (
 )
 from vantra.coordinator.sweeps.reports import ReportTracker
 from vantra.coordinator.tasks import wait_for_event
+from vantra.fleet.compatibility import requires_new_rounds
 from vantra.fleet.model import Settings
+from vantra.fleet.patch import FleetPatch
 from vantra.planning.rounds.futility import FutilityTracker
 from vantra.planning.sweeps.ledger import (
     DAY_SECONDS,
@@ -26,10 +30,11 @@ from vantra.planning.sweeps.ledger import (
     SweepLedger,
     summarize_loop_usage,
 )
+from vantra.planning.sweeps.patch_review import list_forbidden_experiments
 from vantra.protocol.rounds import RoundPlan
 from vantra.store.interface import Compare
 from vantra.store.rounds import ROUND_COUNTER_KEY
-from vantra.store.sweeps import require_commit
+from vantra.store.sweeps import StaleStateError, require_commit
 
 # Missing reports are awaited for half of the rest, which costs no time, within these bounds.
 MIN_REPORT_TIMEOUT_TRIALS = 4
@@ -37,6 +42,8 @@ MAX_REPORT_TIMEOUT_SECONDS = 600.0
 # Event-loop seconds. The wait is also extended by this much while reports are still arriving.
 REPORT_GRACE_SECONDS = 5.0
 REPORT_GRACE_SECONDS_PER_LOOP = 0.001
+# Their ids take about 250 kB of the round's header. A change that forbids more cancels the round.
+MAX_CANCELLED_EXPERIMENT_COUNT = 10_000
 
 
 def compute_report_timeout(settings: Settings, clock_speed: float) -> float:
@@ -58,16 +65,22 @@ class SweepRounds:
         self._fence = fence
         self._feed = cluster.rounds
         self._repository = cluster.rounds.repository
-        self._counter_guard = Compare(ROUND_COUNTER_KEY, 0)
+        self.counter_guard = Compare(ROUND_COUNTER_KEY, 0)  # True until the next round is saved.
+        # Held for each write of the leader that compares the counter or the fleet's head.
+        self.write_lock = asyncio.Lock()
+        self.restrictions = FleetPatch()  # Those that wait for a lease. They already bind new rounds.
         self._last_round_id = 0
-        self._save_lock = asyncio.Lock()
         self._finishing_round_ids: set[int] = set()  # Each may be in the stored ledger but not in `ledger`.
 
     async def claim_rounds(self) -> None:
-        """Make the feed complete: afterwards no earlier `save_round` can still commit."""
-        last_round_id, self._counter_guard = require_commit(await self._repository.claim_counter(self._fence))
+        async with self.write_lock:
+            await self.claim_counter()
+
+    async def claim_counter(self) -> None:
+        """Make the feed complete: afterwards no earlier `save_round` can still commit. Needs `write_lock`."""
+        last_round_id, self.counter_guard = require_commit(await self._repository.claim_counter(self._fence))
         self._last_round_id = max(self._last_round_id, last_round_id)
-        await self._feed.wait_for_revision(self._counter_guard.revision)
+        await self._feed.wait_for_revision(self.counter_guard.revision)
 
     async def load_ledger(self, sweep_id: int) -> list[ActiveRound]:
         """Bring `ledger` up to date, and return the rounds that it may lack."""
@@ -109,15 +122,52 @@ class SweepRounds:
         self._last_round_id += 1
         return self._last_round_id
 
-    async def save_round(self, context: SweepContext, plan: RoundPlan) -> ActiveRound:
-        async with self._save_lock:
-            compares = [*context.compares, self._counter_guard]
+    async def save_round(self, context: SweepContext, plan: RoundPlan, fleet: FleetVersion) -> ActiveRound:
+        """Save a plan for `fleet`. Its experiments that later fleet changes forbid start as cancelled."""
+        fleets = self._cluster.fleets
+        async with self.write_lock:
+            head, head_guard = await fleets.repository.load_head()
+            current, planned = (await fleets.resolve_head(head, head_guard)).topology, fleet.topology
+            loops = {
+                x.sender: current.loops.get(x.sender) for x in plan.experiments
+            } | self.restrictions.loops
+            experiment_ids = list_forbidden_experiments(planned, plan.experiments, loops)
+            if (
+                self.restrictions.settings
+                or requires_new_rounds(planned.settings, current.settings)
+                or len(experiment_ids) > MAX_CANCELLED_EXPERIMENT_COUNT
+            ):
+                raise StaleStateError(f"version {head.version} of the fleet forbids round {plan.id}")
+            compares = [*context.compares, self.counter_guard, head_guard]
+            times = dict.fromkeys(experiment_ids, self._cluster.service_clock.get_time())
             revision = require_commit(
-                await self._repository.save_round(plan, context.fleet.version, compares, self._last_round_id)
+                await self._repository.save_round(plan, fleet.version, compares, self._last_round_id, times)
             )
-            self._counter_guard = Compare(ROUND_COUNTER_KEY, revision)
-        await self._feed.wait_for_revision(revision)
+            self.counter_guard = Compare(ROUND_COUNTER_KEY, revision)
+            await self._feed.wait_for_revision(revision)
         return require_commit(self._feed.rounds.get(plan.id))
+
+    async def restrict_round(self, active_round: ActiveRound, restrictions: FleetPatch) -> None:
+        """Cancel what `restrictions` forbid. The agent of a changed loop ends its hold by itself."""
+        index = active_round.index
+        if restrictions.settings:
+            await self.cancel_round(active_round)
+        experiments = [x for loop_id in restrictions.loops for x in index.list_own_experiments(loop_id)]
+        experiment_ids = list_forbidden_experiments(index.topology, experiments, restrictions.loops)
+        await self.cancel_experiments(active_round, experiment_ids)
+
+    async def cancel_experiments(self, active_round: ActiveRound, experiment_ids: Collection[str]) -> None:
+        cancelled = active_round.cancelled_experiments
+        if active_round.is_closed.is_set() or not (
+            new_ids := [x for x in experiment_ids if x not in cancelled]
+        ):
+            return
+        if len(cancelled) + len(new_ids) > MAX_CANCELLED_EXPERIMENT_COUNT:
+            await self.cancel_round(active_round)
+            return
+        round_id, now = active_round.index.plan.id, self._cluster.service_clock.get_time()
+        revision = await self._repository.cancel_experiments(round_id, new_ids, now, [self._fence])
+        await self._feed.wait_for_revision(require_commit(revision))
 
     async def cancel_round(self, active_round: ActiveRound, is_futile: bool = False) -> None:
         if not active_round.is_cancelled:

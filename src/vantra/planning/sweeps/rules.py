@@ -78,13 +78,11 @@ class SweepRules:
         policy: SweepPolicy,
         ledger: SweepLedger,
         limits: Mapping[str, LoopLimit] | None = None,
-        reconfiguring_loops: frozenset[str] = frozenset(),
     ) -> None:
-        """`limits` is None without a plan. `reconfiguring_loops` wait for a pending fleet change."""
+        """`limits` is None without a plan."""
         self._policy = policy
         self._ledger = ledger
         self._limits = limits
-        self._reconfiguring_loops = reconfiguring_loops
 
     def compute_constraints(self, topology: Topology, status: FleetStatus, now: float) -> RoundConstraints:
         """Return what is allowed in a round that starts at `now` or later."""
@@ -184,8 +182,6 @@ class SweepRules:
         conditions = []
         if loop.id not in status.available_at:
             conditions.append(_describe_unavailability(UndecidedReason.LOOP_OFFLINE))
-        if loop.id in self._reconfiguring_loops:  # Only a quarantine makes this last.
-            conditions.append(BlockingCondition(UndecidedReason.QUARANTINED))
         conditions += dict.fromkeys(filter(None, map(resource_conditions.get, loop.resources)))
         return conditions
 

@@ -8,7 +8,6 @@ import msgspec
 from msgspec.structs import replace
 
 from vantra.documents.errors import format_value
-from vantra.fleet.difference import FleetDifference
 from vantra.fleet.model import Fleet, Loop, Settings
 from vantra.fleet.topology import Topology
 from vantra.protocol.sweeps import PairScope
@@ -95,14 +94,6 @@ def merge_scopes(first: PairScope | None, second: PairScope) -> PairScope:
     )
 
 
-def list_reconfigured_loops(old: Topology, difference: FleetDifference) -> frozenset[str]:
-    """Return the loops whose leases must close before the change takes effect."""
-    if any(change.scope == "settings" for change in difference.changes):
-        return frozenset(old.loops).union(difference.added_loops)
-    changed = (c.id for c in difference.changes if c.scope == "loop" and c.field not in _LABEL_FIELDS)
-    return frozenset((*changed, *difference.added_loops, *difference.removed_loops))
-
-
 def list_neighborhood(topologies: Collection[Topology], loop_ids: Collection[str]) -> frozenset[str]:
     """Return `loop_ids` and the loops that share a resource with one of them in any of `topologies`."""
     resources = {r for t in topologies for x in loop_ids if x in t.loops for r in t.loops[x].resources}
@@ -114,20 +105,6 @@ def list_neighborhood(topologies: Collection[Topology], loop_ids: Collection[str
             for resource in resources
         )
     )
-
-
-def list_changed_pairs(old: Topology, new: Topology, difference: FleetDifference) -> dict[str, set[str]]:
-    """Return, for each receiver of `new` whose state is stale, the senders that need fresh evidence."""
-    invalid_senders = set(difference.invalidated_senders)
-    invalid_receivers = {*difference.invalidated_receivers, *difference.added_loops}
-    changed_pairs = {}
-    for receiver in sorted(list_neighborhood([old, new], list_reconfigured_loops(old, difference))):
-        if receiver in new.loops:
-            senders = set(new.list_senders(receiver))
-            if receiver not in invalid_receivers:
-                senders -= set(old.list_senders(receiver)) - invalid_senders
-            changed_pairs[receiver] = senders
-    return changed_pairs
 
 
 def split_components(topology: Topology) -> list[Topology]:

@@ -1,0 +1,161 @@
+"""A fleet version with the history of its loops, and the deltas that lead from one version to the next."""
+
+import math
+from collections.abc import Iterable, Sequence
+
+import msgspec
+from msgspec.structs import replace
+
+from vantra.fleet.compatibility import is_harmless_edit
+from vantra.fleet.model import Fleet, Loop
+from vantra.fleet.patch import FleetPatch
+from vantra.fleet.topology import ProbeChange, Topology, UnitChange
+from vantra.protocol.fleets import MAX_RESTART_COUNT
+from vantra.protocol.verdicts import Verdict
+from vantra.protocol.views import VerdictRow, build_verdict_row
+
+
+class FleetRecord(msgspec.Struct, frozen=True):
+    fleet: Fleet
+    # By loop id, the service time of the last change that invalidated its verdicts in that role.
+    sender_change_times: dict[str, float] = {}
+    receiver_change_times: dict[str, float] = {}
+    # By loop id, the last fleet version that changed a channel's goal.
+    goal_change_versions: dict[str, int] = {}
+    unit_changes: dict[str, tuple[UnitChange, ...]] = {}  # By loop id, the oldest first.
+    probe_changes: dict[str, tuple[ProbeChange, ...]] = {}  # Likewise.
+    # By loop id, the last fleet version that added or changed it. See `get_loop_version`.
+    loop_versions: dict[str, int] = {}
+    # By resource id, the last fleet version after which the states of its receivers had to be reconciled.
+    resource_versions: dict[str, int] = {}
+    join_times: dict[str, float] = {}  # By loop id, unless the loop was in the first version.
+    # By loop id, the times of the last `MAX_RESTART_COUNT + 1` changes that invalidated any of its verdicts.
+    restart_times: dict[str, tuple[float, ...]] = {}
+
+    def get_loop_version(self, loop_id: str) -> int:
+        return self.loop_versions.get(loop_id, 1)
+
+    def get_neighborhood_version(self, loop: Loop) -> int:
+        """Return the last fleet version that changed the loop's pairs or their measurement, or else 0."""
+        return max(self.resource_versions.get(resource, 0) for resource in loop.resources)
+
+    def get_change_time(self, sender: str, receiver: str) -> float:
+        return max(
+            self.sender_change_times.get(sender, -math.inf),
+            self.receiver_change_times.get(receiver, -math.inf),
+        )
+
+    def is_verdict_outdated(self, verdict: Verdict) -> bool:
+        """Return whether the verdict was measured under another configuration of one of its loops."""
+        return verdict.decided_at <= self.get_change_time(verdict.sender, verdict.receiver)
+
+    def build_rows(self, verdicts: Iterable[Verdict]) -> list[VerdictRow]:
+        return [build_verdict_row(verdict, self.is_verdict_outdated(verdict)) for verdict in verdicts]
+
+    def is_sender_outdated(self, verdict: Verdict) -> bool:
+        """Return whether the verdict's probes may stand for other pushes than the sender's current ones."""
+        return verdict.decided_at <= self.sender_change_times.get(verdict.sender, -math.inf)
+
+    def is_receiver_outdated(self, verdict: Verdict) -> bool:
+        return verdict.decided_at <= self.receiver_change_times.get(verdict.receiver, -math.inf)
+
+
+class FleetDelta(msgspec.Struct, frozen=True, omit_defaults=True):
+    """What turns `previous_version` into `version`, which may be higher by more than 1."""
+
+    version: int
+    previous_version: int
+    time: float
+    patch: FleetPatch
+    invalidated_senders: tuple[str, ...] = ()  # These two are as in `FleetDifference`.
+    invalidated_receivers: tuple[str, ...] = ()
+    # By loop and channel id, for the remaining loops that lose a channel or its unit.
+    noise_units: dict[str, dict[str, float]] = {}
+
+
+def apply_deltas(
+    record: FleetRecord, topology: Topology, deltas: Sequence[FleetDelta]
+) -> tuple[FleetRecord, Topology]:
+    """Return the version after `deltas`. It shares every unchanged loop with `record` and its `topology`."""
+    builder = _RecordBuilder(record, topology)
+    for delta in deltas:
+        builder.add_delta(delta)
+    record = builder.record
+    topology = topology.apply_patch(builder.patch, record.unit_changes, record.probe_changes)
+    return replace(record, fleet=topology.fleet), topology
+
+
+class _RecordBuilder:
+    """Copies the record's dictionaries once for any number of deltas."""
+
+    def __init__(self, record: FleetRecord, topology: Topology) -> None:
+        fields = msgspec.structs.asdict(record)
+        self.record = replace(record, **{name: dict(x) for name, x in fields.items() if isinstance(x, dict)})
+        self.patch = FleetPatch()
+        self._topology = topology
+
+    def add_delta(self, delta: FleetDelta) -> None:
+        record = self.record
+        for loop_id in delta.invalidated_senders:
+            self._record_probes(self._get_loop(loop_id), delta.time)
+            record.sender_change_times[loop_id] = delta.time
+        record.receiver_change_times.update(dict.fromkeys(delta.invalidated_receivers, delta.time))
+        for loop_id in dict.fromkeys(delta.invalidated_senders + delta.invalidated_receivers):
+            earlier_times = record.restart_times.get(loop_id, ())[-MAX_RESTART_COUNT:]
+            record.restart_times[loop_id] = (*earlier_times, delta.time)
+        for loop_id, loop in delta.patch.loops.items():
+            self._replace_loop(loop_id, loop, delta)
+        self.patch.resources.update(delta.patch.resources)
+        if delta.patch.settings:
+            self.patch = replace(self.patch, settings=delta.patch.settings)
+            resources = self._topology.resource_kinds | self.patch.resources
+            record.resource_versions.update(dict.fromkeys(resources, delta.version))
+        for resource_id, resource in delta.patch.resources.items():
+            if resource is None:
+                record.resource_versions.pop(resource_id, None)
+
+    def _get_loop(self, loop_id: str) -> Loop | None:
+        return self.patch.loops.get(loop_id, self._topology.loops.get(loop_id))
+
+    def _replace_loop(self, loop_id: str, loop: Loop | None, delta: FleetDelta) -> None:
+        record, old = self.record, self._get_loop(loop_id)
+        self.patch.loops[loop_id] = loop
+        record.loop_versions[loop_id] = delta.version
+        if not (old and loop and is_harmless_edit(old, loop)):
+            resources = (resource for x in (old, loop) if x for resource in x.resources)
+            record.resource_versions.update(dict.fromkeys(resources, delta.version))
+        if old:
+            self._record_channels(old, loop, delta)
+        else:
+            for times in (record.sender_change_times, record.receiver_change_times, record.join_times):
+                times[loop_id] = delta.time
+        if loop is None:
+            # Its units and probes stay: it may return with other ones, and its diagnosis is retained.
+            self._record_probes(old, delta.time)
+            for values in (
+                record.sender_change_times,
+                record.receiver_change_times,
+                record.goal_change_versions,
+                record.loop_versions,
+                record.join_times,
+                record.restart_times,
+            ):
+                values.pop(loop_id, None)
+
+    def _record_probes(self, old: Loop | None, time: float) -> None:
+        if old and old.parameters:
+            changes = self.record.probe_changes
+            changes[old.id] = (*changes.get(old.id, ()), ProbeChange(old.parameters, old.probes, time))
+
+    def _record_channels(self, old: Loop, new: Loop | None, delta: FleetDelta) -> None:
+        record, channels = self.record, {x.id: x for x in new.channels} if new else {}
+        added_ids = tuple(sorted(channels.keys() - {x.id for x in old.channels}))
+        for before in old.channels:
+            after = channels.get(before.id)
+            if after and after.goal != before.goal:
+                record.goal_change_versions[old.id] = delta.version
+            if not after or after.unit != before.unit:
+                successors = (before.id,) if after else added_ids
+                noise_unit = delta.noise_units.get(old.id, {}).get(before.id)
+                change = UnitChange(before.id, before.unit, delta.time, successors, noise_unit)
+                record.unit_changes[old.id] = (*record.unit_changes.get(old.id, ()), change)
