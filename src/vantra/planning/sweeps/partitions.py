@@ -1,0 +1,109 @@
+"""The parts of a fleet that are planned separately, and the loops that each may hold.
+
+Each loop is a receiver of exactly one partition, which decides its pairs. That takes holds and pushes of its
+neighbors, so the partitions of a connected fleet overlap at their borders. See `reservations`.
+"""
+
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Mapping
+from functools import cached_property
+
+from msgspec.structs import replace
+
+from vantra.fleet.model import Fleet, Loop, Resource, Settings
+from vantra.fleet.topology import Topology
+from vantra.planning.sweeps.reservations import Claim, LockRequest, list_loop_locks
+from vantra.planning.sweeps.scope import list_neighborhood
+
+UNASSIGNED = -1  # The partition number of the resources that the assignment lacks.
+
+
+def has_shared_limits(settings: Settings) -> bool:
+    return settings.max_held_fraction < 1 or bool(settings.max_concurrent_pushes)
+
+
+def find_partition_number(loop: Loop, assignment: Mapping[str, int]) -> int:
+    """Return the number of most of the loop's assigned resources. No other loop affects it."""
+    numbers = sorted(assignment[x] for x in loop.resources if x in assignment)
+    return max(numbers, key=numbers.count, default=UNASSIGNED)
+
+
+def group_receivers(topology: Topology, assignment: Mapping[str, int]) -> dict[str, frozenset[str]]:
+    """Return the receivers of each partition, by its smallest resource id.
+
+    Loops that share no resource, exclusion group or fleet-wide limit are in different partitions, whatever
+    the numbers of their resources in `assignment`.
+    """
+    parents = {resource: resource for resource in topology.resource_kinds}
+
+    def find_root(resource: str) -> str:
+        while parents[resource] != resource:
+            parents[resource] = parents[parents[resource]]
+            resource = parents[resource]
+        return resource
+
+    links = [*(loop.resources for loop in topology.loops.values()), *topology.settings.exclusion_groups]
+    for linked in [tuple(parents)] if has_shared_limits(topology.settings) else links:
+        for resource in linked[1:]:
+            parents[find_root(resource)] = find_root(linked[0])
+    ids = {(find_root(x), assignment.get(x, UNASSIGNED)): x for x in sorted(parents, reverse=True)}
+    receivers = defaultdict(list)
+    for loop in topology.loops.values():
+        receivers[ids[find_root(loop.resources[0]), find_partition_number(loop, assignment)]].append(loop.id)
+    return {partition_id: frozenset(loop_ids) for partition_id, loop_ids in receivers.items()}
+
+
+def _select_loops(topology: Topology, loop_ids: Collection[str]) -> Topology:
+    if len(loop_ids) == len(topology.loops):
+        return topology
+    loops = tuple(topology.loops[x] for x in sorted(loop_ids))
+    used = {resource for loop in loops for resource in loop.resources}
+    groups = tuple(group for group in topology.settings.exclusion_groups if not used.isdisjoint(group))
+    resources = tuple(Resource(x, topology.resource_kinds[x]) for x in sorted(used.union(*groups)))
+    fleet = Fleet(resources, loops, replace(topology.settings, exclusion_groups=groups))
+    return Topology(fleet, topology.unit_changes, topology.probe_changes)
+
+
+class Partition:
+    def __init__(self, fleet_topology: Topology, receivers: frozenset[str]) -> None:
+        holdable_loops = list_neighborhood([fleet_topology], receivers)
+        self.is_cut = holdable_loops != receivers
+        self.receiver_topology = self.topology = _select_loops(fleet_topology, receivers)
+        if self.is_cut:
+            # The next ring of loops never holds. It completes the others' lists of senders and guardrails.
+            self.topology = _select_loops(fleet_topology, list_neighborhood([fleet_topology], holdable_loops))
+        self._holdable_loops = holdable_loops
+
+    def has_same_loops(self, other: "Partition") -> bool:
+        first, second = (
+            (x.receiver_topology.loop_ids, x.topology.loops, x.topology.resource_kinds, x.topology.settings)
+            for x in (self, other)
+        )
+        return first == second
+
+    def build_request(
+        self, open_receivers: Collection[str], quarantined_locks: frozenset[str]
+    ) -> LockRequest:
+        needed_loops = list_neighborhood([self.topology], open_receivers)
+        return LockRequest(self._all_locks, self._collect_locks(needed_loops), quarantined_locks)
+
+    def list_free_loops(self, claim: Claim) -> set[str]:
+        """Return the loops that a round may hold under `claim`."""
+        return {loop_id for loop_id, locks in self._locks_by_loop.items() if claim.locks.issuperset(locks)}
+
+    @cached_property
+    def _locks_by_loop(self) -> dict[str, list[str]]:
+        return {loop_id: list_loop_locks(self.topology, loop_id) for loop_id in self._holdable_loops}
+
+    @cached_property
+    def _all_locks(self) -> frozenset[str]:
+        return self._collect_locks(self._holdable_loops)
+
+    def _collect_locks(self, loop_ids: Iterable[str]) -> frozenset[str]:
+        return frozenset(lock for loop_id in loop_ids for lock in self._locks_by_loop[loop_id])
+
+
+def split_partitions(topology: Topology, assignment: Mapping[str, int]) -> dict[str, Partition]:
+    return {
+        x: Partition(topology, receivers) for x, receivers in group_receivers(topology, assignment).items()
+    }
