@@ -17,7 +17,8 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from benchmarks.overload.fleet_harness import NODE_COUNT, Cluster, Plant, Read, open_cluster
+from benchmarks.overload.cluster import NODE_COUNT, Cluster, Read, open_cluster
+from benchmarks.overload.plant import Plant
 
 NORMAL_READ_SECONDS = 1.0
 RECOVERY_SECONDS = 20.0  # The reads continue for this long after a fault.
@@ -37,12 +38,10 @@ def summarize_reads(reads: list[Read], fault_end: float) -> dict[str, object]:
 
 async def run_storm(cluster: Cluster, plant: Plant, options: argparse.Namespace) -> dict[str, object]:
     """Every loop but the senders violates its guardrail. The stop comes in the middle of that."""
-    await plant.wait_for_pushes()
-    cluster.reads.clear()
-    result: dict[str, object] = {"senders": len(plant.pushing_ids)}
-    plant.violating_ids = set(plant.loop_ids) - plant.pushing_ids
+    result: dict[str, object] = {"senders": sum(plant.state.push_flags)}
+    plant.start_violations()
     event_loop, fault_end = asyncio.get_running_loop(), time.monotonic() + options.fault_seconds
-    event_loop.call_later(options.fault_seconds, plant.violating_ids.clear)
+    event_loop.call_later(options.fault_seconds, plant.end_violations)
     if options.kill_after_seconds is not None and len(cluster.nodes) == NODE_COUNT:
         event_loop.call_later(options.kill_after_seconds, cluster.kill_node, NODE_COUNT - 1)
     cpu_seconds = cluster.measure_cpu_seconds(0)
@@ -74,12 +73,10 @@ def delay_flushes(cluster: Cluster, member_count: int, seconds: float) -> Iterat
 
 
 async def run_slow_disk(cluster: Cluster, plant: Plant, options: argparse.Namespace) -> dict[str, object]:
-    await plant.wait_for_pushes()
-    cluster.reads.clear()
-    push_count = plant.push_count
+    push_count = sum(plant.state.push_counts)
     with delay_flushes(cluster, options.slow_members, options.fsync_seconds):
         await asyncio.sleep(options.fault_seconds)
-        result: dict[str, object] = {"pushes": plant.push_count - push_count}
+        result: dict[str, object] = {"pushes": sum(plant.state.push_counts) - push_count}
         stop_id, stop_result = await cluster.measure_stop(CONFIRMATION_TIMEOUT_SECONDS)
     fault_end = time.monotonic()
     await asyncio.sleep(RECOVERY_SECONDS)
@@ -96,14 +93,18 @@ async def run_benchmark(options: argparse.Namespace) -> None:
             await plant.start_sweep()
             readers = [asyncio.create_task(cluster.read_status_periodically(x)) for x in cluster.nodes]
             for _ in range(options.repeats):
-                connection_count, loss_count = plant.count_connections(), cluster.count_quorum_losses()
+                await plant.wait_for_pushes()
+                cluster.reads.clear()
+                connection_count, loss_count = (
+                    sum(plant.state.connection_counts),
+                    cluster.count_quorum_losses(),
+                )
                 result = await options.run_fault(cluster, plant, options)
-                result["reconnections"] = plant.count_connections() - connection_count
+                result["reconnections"] = sum(plant.state.connection_counts) - connection_count
                 result["quorum_losses"] = cluster.count_quorum_losses() - loss_count
                 print(json.dumps(result), flush=True)
             for reader in readers:
                 reader.cancel()
-    os._exit(0)  # The agents would wait for the cluster, which has ended.
 
 
 def parse_options() -> argparse.Namespace:

@@ -18,7 +18,7 @@ MAX_LOCKS_PER_LOOP = 32
 # and one probe of a sender. Both limits count a sender once per shared resource.
 MAX_SENDERS_PER_RECEIVER = 2_000
 MAX_TESTS_PER_RECEIVER = 30_000
-# The tests of all receivers, with every default probe. A first round takes about 200 bytes for each, and a
+# The tests of all receivers, with every default probe. A first round takes about 240 bytes for each, and a
 # node has 8 GB. A fleet above 30,000 loops has larger nodes; typical loops have 300 tests each.
 MAX_FLEET_TESTS = MAX_RESOURCE_MEMBERS * MAX_TESTS_PER_RECEIVER
 MAX_MEAN_TESTS_PER_LOOP = 1_000

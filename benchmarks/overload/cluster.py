@@ -1,8 +1,6 @@
-"""Real nodes on loopback, and embedded agents whose readings a benchmark sets."""
+"""Three real nodes on loopback, and an operator's requests to them."""
 
 import asyncio
-import logging
-import random
 import subprocess
 import sys
 import time
@@ -15,16 +13,8 @@ from typing import Any
 import aiohttp
 import psutil
 
-from vantra import AsyncAgent
-from vantra.agent.actuation import Actuation
-from vantra.agent.marker import MemoryMarkerStorage
-from vantra.agent.websocket import WebSocketConnection, WebSocketConnector
-
 NODE_COUNT = 3
 PORTS_PER_NODE = 10
-TRIAL_SECONDS = 15.0
-GUARDRAIL_LIMIT = 10_000.0
-CREDENTIALS_PER_REQUEST = 1000
 REQUEST_TIMEOUT_SECONDS = 60.0
 READ_INTERVAL_SECONDS = 0.2
 
@@ -131,101 +121,3 @@ async def open_cluster(directory: Path, port: int, worker_count: int) -> AsyncIt
         finally:
             for index in list(cluster.nodes):
                 cluster.kill_node(index)
-
-
-class _CountingConnector(WebSocketConnector):
-    connection_count = 0  # Of all instances.
-
-    async def connect(self) -> WebSocketConnection:
-        connection = await super().connect()
-        _CountingConnector.connection_count += 1
-        return connection
-
-
-class Plant:
-    """Uncoupled loops. Those in `violating_ids` read above their guardrail."""
-
-    def __init__(self, cluster: Cluster, loop_count: int, resource_size: int, has_guardrails: bool) -> None:
-        self.loop_ids = [f"loop-{index}" for index in range(loop_count)]
-        self.pushing_ids: set[str] = set()
-        self.violating_ids: set[str] = set()
-        self.push_count = 0
-        self._cluster = cluster
-        self._resource_size = resource_size
-        self._has_guardrails = has_guardrails
-        self._rng = random.Random(1)
-        self._tuners: list[asyncio.Task[None]] = []
-        logging.getLogger("vantra.agent").setLevel(logging.CRITICAL)
-
-    def count_connections(self) -> int:
-        return _CountingConnector.connection_count
-
-    async def start_sweep(self) -> None:
-        cluster = self._cluster
-        await cluster.call_api("PUT", "/v1/fleet", self._build_fleet())
-        for offset in range(0, len(self.loop_ids), CREDENTIALS_PER_REQUEST):
-            request = {"role": "loop", "subjects": self.loop_ids[offset : offset + CREDENTIALS_PER_REQUEST]}
-            for item in await cluster.call_api("POST", "/v1/credentials", request):
-                self._tuners.append(asyncio.create_task(self._run_tuner(item["subject"], item["credential"])))
-                await asyncio.sleep(0.004)
-        while await cluster.call_api("GET", "/v1/loops/offline"):
-            await asyncio.sleep(0.5)
-        await cluster.call_api("POST", "/v1/sweeps", {})
-
-    async def wait_for_pushes(self) -> None:
-        while not self.pushing_ids:
-            await asyncio.sleep(0.5)
-        await asyncio.sleep(1)  # The other resources' pushes start at the same instant.
-
-    def _build_fleet(self) -> dict[str, Any]:
-        channel = {
-            "id": "temperature",
-            "goal": "minimize",
-            "max": GUARDRAIL_LIMIT if self._has_guardrails else None,
-        }
-        loops = [
-            {
-                "id": loop_id,
-                "resources": [f"resource-{index // self._resource_size}"],
-                "parameters": {"setpoint": {"low": -1, "neutral": 0, "high": 1}},
-                "channels": [channel],
-                "max_apply_seconds": 5,
-            }
-            for index, loop_id in enumerate(self.loop_ids)
-        ]
-        resource_count = -(-len(loops) // self._resource_size)
-        resources = [{"id": f"resource-{index}"} for index in range(resource_count)]
-        return {"settings": {"min_rest_seconds": 0}, "resources": resources, "loops": loops}
-
-    async def _run_tuner(self, loop_id: str, credential: str) -> None:
-        setpoint = 0.0
-
-        async def apply_values(actuation: Actuation) -> None:
-            nonlocal setpoint
-            setpoint = actuation["setpoint"]
-            if actuation.token and setpoint:
-                self.pushing_ids.add(loop_id)
-                self.push_count += 1
-            else:
-                self.pushing_ids.discard(loop_id)
-
-        async def read_channels() -> dict[str, float]:
-            level = 2 * GUARDRAIL_LIMIT if loop_id in self.violating_ids else 100 + 200 * setpoint
-            return {"temperature": self._rng.gauss(level, 1)}
-
-        agent = AsyncAgent(
-            loop_id,
-            apply=apply_values,
-            read=read_channels,
-            max_apply_seconds=5,
-            connector=_CountingConnector(self._cluster.endpoints, credential, session=self._cluster.session),
-            marker_storage=MemoryMarkerStorage(),
-        )
-        await agent.start()
-        trial_seconds = self._rng.uniform(0, TRIAL_SECONDS)
-        while True:
-            async with agent.trial():
-                setpoint = self._rng.uniform(-1, 1)
-                agent.record_parameters({"setpoint": setpoint})
-                await asyncio.sleep(trial_seconds)
-            trial_seconds = TRIAL_SECONDS
