@@ -1,6 +1,7 @@
 """The work that simultaneous reports of many agents cause is bounded, and loses none of them."""
 
 import asyncio
+import math
 import random
 
 import pytest
@@ -14,8 +15,17 @@ from vantra.coordinator.safety import amplitudes
 from vantra.coordinator.safety.stop_records import CONFIRMED_PREFIX
 from vantra.coordinator.safety.violation_onsets import ViolationOnset
 from vantra.coordinator.safety.violation_reports import SuspectPush, ViolationReport
-from vantra.protocol.messages import GuardrailViolation, Hello, LeaseGranted, RevokeLease, StopState
-from vantra.protocol.records import VoidReason
+from vantra.fleet.model import Loop
+from vantra.protocol.messages import (
+    GuardrailViolation,
+    Hello,
+    LeaseClosed,
+    LeaseGranted,
+    ReleaseLease,
+    RevokeLease,
+    StopState,
+)
+from vantra.protocol.records import LeaseState, VoidReason
 from vantra.store.codec import Codec, StoredFormatError
 from vantra.store.compressing_codec import CompressingCodec
 from vantra.store.interface import Put
@@ -148,6 +158,32 @@ async def test_sender_with_a_dwell_time_gets_few_revocations(cluster):
     reporters, sender, _ = await start_push(cluster, min_dwell_seconds=60)
     await send_reports(reporters)
     assert 0 < len(sender.list_messages(RevokeLease)) <= 5
+
+
+@run_on_cluster
+async def test_sender_with_a_dwell_time_learns_of_a_violation_that_closely_follows_another_alarm(cluster):
+    reporters, sender, _ = await start_push(cluster, min_dwell_seconds=60)
+    reporters[0].send_message(replace(VIOLATION, value=math.nan))
+    await send_reports(reporters[1:2])
+    assert sender.list_messages(RevokeLease)[-1].reason is VoidReason.GUARDRAIL
+
+
+@run_on_cluster
+async def test_releases_of_unstarted_experiments_share_requests_and_delay_no_other(cluster):
+    parameters = build_fleet().loops[0].parameters
+    await cluster.start_fleet(build_fleet(*(Loop(x, ("r3",), (), parameters) for x in REPORTER_IDS)))
+    agents, sender = await connect_reporters(cluster), await cluster.connect_agent(0, "a")
+    pushed, *unstarted = await cluster.save_round("a", *REPORTER_IDS, delay=5)
+    grant = await sender.acquire_lease(pushed)
+    clear_requests(cluster)
+    for agent, experiment in zip(agents, unstarted, strict=True):
+        agent.send_message(ReleaseLease(experiment.id, None, void_reason=VoidReason.EMERGENCY_STOP))
+    sender.send_message(ReleaseLease(pushed.id, grant.token, void_reason=VoidReason.EMERGENCY_STOP))
+    await asyncio.sleep(0.011)  # One request.
+    assert sender.list_messages(LeaseClosed)
+    await asyncio.sleep(1)
+    assert count_requests(cluster, "lease/") <= 13
+    assert {(await cluster.read_lease(x)).state for x in unstarted} == {LeaseState.CANCELLED}
 
 
 @run_on_cluster

@@ -102,14 +102,14 @@ def _merge_transactions(transactions: list[_Transaction]) -> _Transaction | None
 class BatchingStore:
     """Implements `Store` while `run` runs. Not for grants: merged transactions share a revision."""
 
-    def __init__(self, store: Store, concurrency: int = 1) -> None:
+    def __init__(self, store: Store, concurrency: int = 1, batch_size: int = BATCH_SIZE) -> None:
         """With a `concurrency` above 1, that many batches are in flight, and commits may be reordered."""
         self._concurrency = concurrency
         self.get_range, self.watch = store.get_range, store.watch
         self.compact, self.close, self.open_members = store.compact, store.close, store.open_members
         self._store = store
-        self._reads = Batcher(self._read_batch)
-        self._commits = Batcher(self._commit_batch)
+        self._reads = Batcher(self._read_batch, batch_size)
+        self._commits = Batcher(self._commit_batch, batch_size)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:

@@ -40,7 +40,13 @@ from vantra.protocol.messages import (
 from vantra.protocol.records import Lease, LeaseState, VoidReason
 from vantra.protocol.rounds import Experiment
 from vantra.store.batching import BatchingStore, BatchTimer
-from vantra.store.interface import Store, StoreError, StoreFullError, StoreUnavailableError
+from vantra.store.interface import (
+    MAX_TRANSACTION_OPERATIONS,
+    Store,
+    StoreError,
+    StoreFullError,
+    StoreUnavailableError,
+)
 from vantra.store.leases import LeaseRecord, LeaseRepository, is_restore_lease, parse_round_id
 
 # The store's cost is per transaction, so a large fleet merges concurrent renewals and releases.
@@ -49,6 +55,9 @@ RENEWAL_INTERVAL_SECONDS = 0.2  # Event-loop time.
 RENEWAL_INTERVAL_LEASES = 0.075
 # A release that waits for another request keeps its locks, and voids the next experiments on them.
 MAX_CONCURRENT_BATCHES = 8
+# A stop makes every sender release all of its remaining experiments. Those hold no locks, so they wait in
+# large batches of their own, and delay no release that the stop's confirmation needs.
+UNSTARTED_BATCH_COUNT = 2
 # An agent repeats an unanswered release only after seconds, so the node repeats a failed write itself.
 RELEASE_ATTEMPT_COUNT = 3
 # An all-clear lasts a trial, and at least this long, so that two thirds of it outlast a failover.
@@ -86,6 +95,7 @@ class Leases(Observable[[str]]):
         super().__init__()
         self.repository = LeaseRepository(store)
         self._merging_store = BatchingStore(store, MAX_CONCURRENT_BATCHES)
+        self._unstarted_store = BatchingStore(store, UNSTARTED_BATCH_COUNT, MAX_TRANSACTION_OPERATIONS)
         self._renewal_timer = BatchTimer()
         self._plans = plans
         self._election = election
@@ -103,13 +113,15 @@ class Leases(Observable[[str]]):
         self._ungranted_ids: dict[str, str] = {}
         self._granted_version = 0  # The fleet version of this node's last grant.
         self._has_guarded_lease = asyncio.Event()
-        self._urged_ids: set[str] = set()  # The experiments whose senders were just told of an alarm.
+        # By experiment whose sender was just told of an alarm: whether there was a further report since.
+        self._urged_ids: dict[str, bool] = {}
         presence.add_listener(self._revoke_if_unsafe)
         amplitudes.add_listener(self._revoke_if_unsafe)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
             group.create_task(self._merging_store.run())
+            group.create_task(self._unstarted_store.run())
             group.create_task(self._poll_amplitudes())
 
     async def _poll_amplitudes(self) -> None:
@@ -183,7 +195,7 @@ class Leases(Observable[[str]]):
             await self._renewal_timer.wait_for_batch(
                 min(RENEWAL_INTERVAL_SECONDS, RENEWAL_INTERVAL_LEASES * lease_seconds)
             )
-        record = await self._update_lease(sender, request.experiment_id, apply_renewal)
+        record = await self._update_lease(sender, request.experiment_id, apply_renewal, self.repository)
         if record and record.lease.token != request.token:
             record = None
         return self._build_reply(request.experiment_id, record, incarnation)
@@ -208,15 +220,17 @@ class Leases(Observable[[str]]):
                 revocation_reason = revocation_reason or VoidReason.LATE_PUSH
             return rules.release_lease(lease, request, incarnation, revocation_reason, now, error)
 
+        is_unstarted = request.token is None and not self._get_local_record(sender, request.experiment_id)
+        reader = LeaseRepository(self._unstarted_store) if is_unstarted else self._select_repository()
         while (
-            not (record := await self._update_lease(sender, request.experiment_id, apply_release))
+            not (record := await self._update_lease(sender, request.experiment_id, apply_release, reader))
             and experiment
         ):
             denied_id, reason = self._denials.get(sender, ("", VoidReason.NOT_STARTED))
             if denied_id != experiment.id:
                 reason = request.void_reason or VoidReason.NOT_STARTED
             tombstone = rules.cancel_experiment(experiment, reason, self._clock.get_time())
-            if await self._select_repository().create_tombstones([tombstone]):
+            if await reader.create_tombstones([tombstone]):
                 break
         if record and request.void_reason is VoidReason.GUARDRAIL:
             await self._record_late_violation(record)
@@ -269,13 +283,22 @@ class Leases(Observable[[str]]):
             self._revoke_if_unsafe(local.record.lease.sender)
         revoked = [local.record.lease for local in local_leases if local.revocation_reason]
         for lease in sorted((*revoked, *quarantined_leases), key=lambda lease: lease.sender):
-            # One message for each report would overflow the sender's connection. The session repeats it.
-            if lease.experiment_id not in self._urged_ids and self._find_urgent_reason(lease):
-                self._urged_ids.add(lease.experiment_id)
-                asyncio.get_running_loop().call_later(
-                    self._timing.retry_seconds, self._urged_ids.discard, lease.experiment_id
-                )
-                self._notify_listeners(lease.sender)
+            if lease.experiment_id in self._urged_ids:
+                self._urged_ids[lease.experiment_id] = True
+            else:
+                self._urge_sender(lease)
+
+    def _urge_sender(self, lease: Lease) -> None:
+        """Report an alarm at most once in `retry_seconds`. More could overflow the sender's connection."""
+
+        def end_interval() -> None:
+            if self._urged_ids.pop(lease.experiment_id):
+                self._urge_sender(lease)
+
+        if self._find_urgent_reason(lease):
+            self._urged_ids[lease.experiment_id] = False
+            asyncio.get_running_loop().call_later(self._timing.retry_seconds, end_interval)
+            self._notify_listeners(lease.sender)
 
     def list_proof_requests(self, sender: str, incarnation: str | None) -> list[RevokeLease | ProveNeutral]:
         """Return what a session of `sender` is asked to prove; `incarnation` is None for a watchdog."""
@@ -359,12 +382,12 @@ class Leases(Observable[[str]]):
         return LeaseRepository(self._merging_store) if self._merges_updates() else self.repository
 
     async def _update_lease(
-        self, sender: str, experiment_id: str, transition: Callable[[Lease], Lease]
+        self, sender: str, experiment_id: str, transition: Callable[[Lease], Lease], reader: LeaseRepository
     ) -> LeaseRecord | None:
         parse_round_id(experiment_id)
         repository = self._select_repository()
         record = self._get_local_record(sender, experiment_id)
-        while record := record or await self.repository.read_record(experiment_id):
+        while record := record or await reader.read_record(experiment_id):
             if record.lease.sender != sender:
                 raise InvalidMessageError(
                     f"experiment_id={experiment_id!r} does not belong to loop {sender!r}"

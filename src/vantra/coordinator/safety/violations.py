@@ -212,15 +212,15 @@ class ViolationRecorder:
     ) -> Iterator[tuple[str, Loop, float, float, float]]:
         """Yield the id, sender, amplitude, start and end of each push that may last until `since`."""
         rounds = (*(x for x, _ in self._finished_rounds.values()), *self._plans.feed.rounds.values())
+        sorted_resources = sorted(resources)
         for active_round in rounds:
-            index, loops = active_round.index, active_round.index.topology.loops
-            overrun_seconds = QUARANTINE_DELAY_LEASES * index.topology.settings.lease_seconds
-            for x in index.list_experiments_on(sorted(resources), loop_id):
+            for x in active_round.index.list_experiments_on(sorted_resources, loop_id):
+                loops, settings = active_round.index.topology.loops, active_round.index.topology.settings
                 ramp_seconds = loops[x.sender].compute_ramp_seconds()
-                if since <= x.end + ramp_seconds + overrun_seconds:
+                if since <= x.end + ramp_seconds + QUARANTINE_DELAY_LEASES * settings.lease_seconds:
                     end = _compute_push_end(active_round, x) + ramp_seconds
                     yield x.id, loops[x.sender], x.amplitude, x.start, end
-        for lease in self._quarantines.list_incidents(sorted(resources)):
+        for lease in self._quarantines.list_incidents(sorted_resources):
             sender = self._plans.fleets.topology.loops.get(lease.sender)
             record = self._quarantines.mirror.values.get(lease.experiment_id)
             if (
