@@ -172,3 +172,17 @@ def test_required_loop_that_is_removed_during_a_train_is_named():
     sweep.analyze_holds([(observation, replace(context, reported_holds=holds))])
     verdict = next(x for x in sweep.states["d"].verdicts if x.sender == "e")
     assert verdict.coupled and "a" in verdict.unheld_loops
+
+
+def test_channel_is_calibrated_although_every_hold_has_a_short_lived_neighbor():
+    sweep = ChurningSweep([build_coupling("ed", 8)], 0, "bcdefg")
+    for _ in range(40):
+        if not (plan := sweep.plan_round()):
+            break
+        results = sweep.execute_round(plan)
+        sweep.declare_loops(LOOP_IDS)
+        sweep.declare_loops("bcdefg")
+        sweep.analyze_holds(results)
+    verdicts = sweep.run_rounds(0)
+    assert len(verdicts) == 30
+    assert [pair for pair, verdict in verdicts.items() if verdict.coupled] == [("e", "d")]

@@ -261,6 +261,8 @@ def _collect_differences(
     The changes are scaled down by what the responses that no curve describes add to them.
     """
     unscreened = set(channel.tests["sender"][np.isinf(channel.tests["error"])].tolist())
+    # A departed sender has no probes to wait for. Its trials count once the stricter sources are exhausted.
+    unscreened = set(filter(channel.list_probe_factors, unscreened))
     variances = survey.estimate_hidden_variances(
         channel.model.survey, list(list_curves(channel)), channel.model.noise.unit
     )
