@@ -15,7 +15,9 @@ def list_pair_priorities(ledger: Ledger, state: ReceiverState) -> tuple[int, ...
     priorities = np.full(len(ledger.pairs), UNMAPPED_PRIORITY)
     has_response = np.zeros(len(ledger.pairs), bool)
     for channel in ledger.channels:
-        has_response |= ledger.mark_senders(channel, channel.tests["score"] > VISIBLE_SCORE)
+        has_response |= ledger.mark_senders(
+            channel, channel.tests["is_suspect"] | (channel.tests["score"] > VISIBLE_SCORE)
+        )
     for verdict in state.verdicts:
         if (index := indexes.get(verdict.sender)) is not None:
             # A known coupling waits for its turn, or its weekly trains would keep other pairs off the map.

@@ -1,7 +1,7 @@
 """Sweeps and the operator's policy for them. Times are service time."""
 
 from enum import StrEnum
-from typing import Literal
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -64,6 +64,8 @@ class SweepPolicy(_Input, frozen=True):
     deadline_seconds: float | msgspec.UnsetType = msgspec.UNSET
     # Later sweeps that no operator starts measure only in these hours.
     measurement_hours: tuple[DailyInterval, ...] | msgspec.UnsetType = msgspec.UNSET
+    # Of each hold budget. Only the retests and diagnoses that an operator starts may use it.
+    incident_reserve_fraction: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.0
 
 
 class PairScope(_Input, frozen=True):
@@ -228,6 +230,11 @@ class Sweep(msgspec.Struct, frozen=True):
     measurement_hours: tuple[DailyInterval, ...] = ()  # If any, it holds loops only in these.
     # Once finished. "unfinished" is a completed sweep with `progress.overdue_count`. None in older records.
     outcome: Literal["completed", "unfinished", "cancelled"] | None = None
+
+    @property
+    def is_for_incident(self) -> bool:
+        """Whether an operator started it as a retest or a diagnosis."""
+        return self.kind == "retest" and self.started_by not in (RETURN_ACTOR, SCHEDULE_ACTOR)
 
     @property
     def is_for_returned_loops(self) -> bool:

@@ -81,6 +81,7 @@ class SweepControl(msgspec.Struct, frozen=True):
     earliest_scheduled_start: float = 0.0
     busy_since: float | None = None  # The start of the first of the consecutive sweeps that end with `sweep`.
     replaced_sweep: Sweep | None = None  # The retest that `sweep` has replaced, until it is archived.
+    incident_scope: PairScope | None = None  # The retests that have joined `sweep`.
 
     @property
     def active_sweep(self) -> Sweep | None:

@@ -87,7 +87,12 @@ def build_started_control(
     )
     busy_since = find_busy_since(control, now)
     return replace(
-        control, sweep=sweep, is_opened=scope is not None, pending_scope=scope, busy_since=busy_since
+        control,
+        sweep=sweep,
+        is_opened=scope is not None,
+        pending_scope=scope,
+        busy_since=busy_since,
+        incident_scope=None,
     )
 
 
@@ -307,7 +312,10 @@ class SweepService:
             else:
                 sweep = replace(sweep, scope=sweep.scope and merge_scopes(sweep.scope, scope))
                 control = replace(
-                    control, sweep=sweep, pending_scope=merge_scopes(control.pending_scope, scope)
+                    control,
+                    sweep=sweep,
+                    pending_scope=merge_scopes(control.pending_scope, scope),
+                    incident_scope=merge_scopes(control.incident_scope, scope),
                 )
             audit_put = self._build_audit_put(actor, "retest_pairs", control.sweep, scope)
             if control.sweep and await self._save_control(control, [guard], [audit_put]):

@@ -74,7 +74,8 @@ class Requests(NamedTuple):
     washout_cells: IntArray  # For which the sender and the receiver hold before the sender's first pulse.
     rule_ids: NDArray[np.uint8]
     priorities: IntArray  # See `ReceiverDemand.pair_priorities`.
-    is_urgent: NDArray[np.bool_]  # It comes before all others, and waits for none.
+    is_urgent: NDArray[np.bool_]  # It does not wait to be shared by more.
+    ration_weights: NDArray[np.float32]  # Scales its progress. 0 unless its sender's time is rationed.
 
     @property
     def probe_keys(self) -> IntArray:
@@ -359,6 +360,7 @@ class RoundDemand:
             rows["rule_id"].copy(),
             self._priorities[pairs],
             np.zeros(len(rows), bool),
+            np.zeros(len(rows), np.float32),
         )
 
     def _compute_washout_limits(

@@ -22,6 +22,9 @@ MAX_SCREENING_SENDERS = 30
 SPLIT_RATIO = 3.5
 # Each receiver of a train brings neighbors that must hold, so sharing one saves less.
 TRAIN_SPLIT_RATIO = 1.8
+TRAIN_OVERHEAD_CELLS = 3  # The gap after a train, and a reference reading on each side.
+# A longer train may not fit beside its settling time, and would then get cells that are too narrow.
+MAX_POOLED_TRAIN_FRACTION = 2 / 3
 
 
 def _defer_washouts(demand: RoundDemand, requests: Requests, retest_limits: FloatArray) -> Requests:
@@ -70,6 +73,28 @@ def _pool_log_needs(demand: RoundDemand, requests: Requests, is_first_pass: NDAr
     return np.where(counts > 0, sums / counts.clip(min=1), np.nan)
 
 
+def _pool_train_needs(fleet: FleetArrays, demand: RoundDemand, requests: Requests) -> FloatArray:
+    """Return the need of one train for all requests of a probe through a resource, or NaN if that is worse.
+
+    Such trains have the same bystanders, so one that is shorter than their sum saves held time and lock time.
+    """
+    rows = np.flatnonzero(requests.cell_counts)
+    keys = requests.probe_keys[rows] * len(fleet.lock_indexes) + requests.resources[rows]
+    keys, groups = np.unique(keys, return_inverse=True)
+    longest, widths, min_counts = (
+        reduce_groups(np.maximum, groups, x[rows], np.zeros(len(keys)))
+        for x in (requests.cells, requests.width_cells, requests.min_cell_counts)
+    )
+    cells = np.maximum(longest, widths * min_counts)
+    is_pooled = (
+        cells <= np.bincount(groups, requests.cells[rows] + TRAIN_OVERHEAD_CELLS) - TRAIN_OVERHEAD_CELLS
+    )
+    is_pooled &= cells <= MAX_POOLED_TRAIN_FRACTION * demand.round_cells
+    needs = np.full(len(requests.senders), np.nan)
+    needs[rows] = np.where(is_pooled, np.log(cells + 2), np.nan)[groups]
+    return needs
+
+
 def _classify_needs(
     fleet: FleetArrays, demand: RoundDemand, requests: Requests, pooled_needs: FloatArray
 ) -> IntArray:
@@ -108,7 +133,9 @@ def _compute_keys(
     """`requests` must have either all or none of a sender's."""
     senders, is_train = requests.senders.astype(np.int64), requests.cell_counts > 0
     probe_keys = requests.probe_keys
-    pooled_needs = np.where(is_first_pass, resource_needs[requests.resources], np.nan)
+    pooled_needs = np.where(
+        is_first_pass, resource_needs[requests.resources], _pool_train_needs(fleet, demand, requests)
+    )
     classes = _classify_needs(fleet, demand, requests, pooled_needs)
     # A train also serves the retests of its probe, if its cells are wide enough for them.
     shortest = is_train & (classes == 0)

@@ -8,6 +8,7 @@ from vantra.planning.rounds.arrays import IntArray, gather_rows, reduce_groups
 from vantra.planning.rounds.demand import Requests, RoundDemand
 from vantra.planning.rounds.fleet import CROWDED_MEMBER_COUNT, FleetArrays
 from vantra.planning.rounds.jobs import Jobs, compute_lock_loads, sum_lock_lengths
+from vantra.protocol.verdicts import SUSPECT_PRIORITY, UNMAPPED_PRIORITY
 
 # A fraction of the job's held time, plus a term for the busiest locks.
 URGENCY = 0.06
@@ -21,6 +22,7 @@ PROGRESS_URGENCY = 3.0
 # coupling, which only a train puts on the map, counts as much as the uncoupled pairs that come with it.
 FIRST_LOOK_PROGRESS = 0.25
 TRAIN_PROGRESS = 20.0
+SUSPECT_PROGRESS = 4.0  # Of a retest, which about one time in five leads to a coupling's train.
 # A job comes first once its receiver has waited for this many turns longer than another on its lock. A turn
 # is the time in which every loop can hold once, so one missed turn is ordinary packing.
 MAX_WAITING_TURNS = 2
@@ -31,7 +33,10 @@ MIN_CONTENDED_FRACTION = 0.5
 def _estimate_progress(requests: Requests, request_jobs: IntArray, jobs: Jobs) -> FloatArray:
     """Return each job's progress. A request that needs many such jobs contributes little to each."""
     weights = np.where(requests.is_first, FIRST_LOOK_PROGRESS, 1.0)
-    weights[requests.cell_counts > 0] = TRAIN_PROGRESS
+    weights[requests.priorities == SUSPECT_PRIORITY] = SUSPECT_PROGRESS
+    # The other trains size a coupling that is already on the map.
+    weights[(requests.cell_counts > 0) & (requests.priorities != UNMAPPED_PRIORITY)] = TRAIN_PROGRESS
+    weights *= np.where(requests.ration_weights > 0, requests.ration_weights, 1.0)
     weights *= np.minimum(jobs.lengths[request_jobs] / requests.cells, 1.0)
     return np.asarray(np.bincount(request_jobs, weights, len(jobs.senders)), float)
 
@@ -70,21 +75,18 @@ def compute_urgencies(
     urgencies = URGENCY * costs + CRITICAL_URGENCY * np.sqrt(costs * jobs.lengths) * load_ratios**3
     urgencies *= np.where(jobs.is_train, TRAIN_URGENCY_RATIO + LATE_URGENCY * lateness**2, 1.0)
     urgencies *= 1 + LATE_URGENCY * lateness
-    if (is_late := (lateness > 0) & (costs > 0)).any():
-        # If not everything fits before the deadline, the work that decides most per cell comes first.
+    scarcity = np.maximum(lateness, np.bincount(request_jobs, requests.ration_weights, job_count) > 0)
+    if (is_late := (scarcity > 0) & (costs > 0)).any():
+        # If not everything fits, the work that decides most per cell comes first.
         progress = _estimate_progress(requests, request_jobs, jobs) * is_late
-        urgencies += PROGRESS_URGENCY * lateness * progress * urgencies[is_late].sum() / progress.sum()
+        urgencies += PROGRESS_URGENCY * scarcity * progress * urgencies[is_late].sum() / progress.sum()
     urgencies += costs * (crowding - 1).clip(min=0)
     is_carried = np.bincount(request_jobs, requests.is_carried, job_count) > 0
     is_contended = (
         compute_lock_loads(fleet, jobs.senders, jobs.lengths) > MIN_CONTENDED_FRACTION * demand.round_cells
     )
     is_starved = is_contended & _mark_starved_jobs(fleet, demand, requests, request_jobs, jobs)
-    for is_preferred in (
-        is_starved,
-        is_carried,
-        np.bincount(request_jobs, requests.is_urgent, job_count) > 0,
-    ):
+    for is_preferred in (is_starved, is_carried):
         # No other job is then worth more of a lock's time.
         max_rate = ((costs + urgencies) / jobs.lengths.clip(min=1)).max()
         urgencies += max_rate * jobs.lengths * (is_preferred & (costs > 0))

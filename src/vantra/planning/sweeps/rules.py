@@ -84,6 +84,11 @@ class SweepRules:
         self._ledger = ledger
         self._limits = limits
 
+    def release_reserve(self) -> "SweepRules":
+        """Return the rules for an incident, which may use the whole budget."""
+        policy = msgspec.structs.replace(self._policy, incident_reserve_fraction=0.0)
+        return SweepRules(policy, self._ledger, self._limits)
+
     def compute_constraints(self, topology: Topology, status: FleetStatus, now: float) -> RoundConstraints:
         """Return what is allowed in a round that starts at `now` or later."""
         resource_conditions = _list_resource_conditions(topology, status)
@@ -121,15 +126,17 @@ class SweepRules:
                 result.failure_counts[loop.id] = account.send_failures.count
             agent_cap = status.hold_caps.get(loop.id, math.inf)
             hold_cap = min(loop.get_max_hold_seconds(topology.settings), agent_cap)
+            remaining_seconds, budget_seconds = self._limit_hold_seconds(
+                loop, account, hold_cap, now, conditions
+            )
             result.loops[loop.id] = LoopConstraint(
                 available_at,
                 can_send=can_send,
                 amplitude=status.amplitudes.get(loop.id, 1.0),
-                remaining_hold_seconds=min(
-                    agent_cap, self._limit_hold_seconds(loop, account, hold_cap, now, conditions)
-                ),
+                remaining_hold_seconds=min(agent_cap, remaining_seconds),
                 remaining_pulses=self._limit_pulses(loop, account, now - status.skipped_seconds, conditions),
                 guardrail_margins=status.guardrail_margins.get(loop.id, GuardrailMargins()),
+                remaining_budget_seconds=budget_seconds,
             )
             if conditions:
                 result.conditions[loop.id] = conditions
@@ -142,7 +149,7 @@ class SweepRules:
         return {
             loop_id: week_count * budget - self._ledger.sum_held_seconds(loop_id, since)
             for loop_id in topology.loops
-            if (budget := self._get_weekly_budget(loop_id)) is not None
+            if (budget := self._compute_usable_budget(loop_id)) is not None
         }
 
     def exceeds_budget(self, plan: RoundPlan) -> bool:
@@ -156,6 +163,10 @@ class SweepRules:
 
     def _get_weekly_budget(self, loop_id: str) -> float | None:
         return self._policy.loop_hold_budget_seconds.get(loop_id, self._policy.weekly_hold_budget_seconds)
+
+    def _compute_usable_budget(self, loop_id: str) -> float | None:
+        budget = self._get_weekly_budget(loop_id)
+        return budget and budget * (1 - self._policy.incident_reserve_fraction)
 
     def _list_final_conditions(
         self, loop: Loop, account: SweepAccount, status: FleetStatus
@@ -192,21 +203,24 @@ class SweepRules:
         hold_cap: float,
         now: float,
         conditions: list[BlockingCondition],
-    ) -> float:
-        """Return the loop's remaining hold time, and append a condition if that shortens a hold."""
-        remaining = math.inf
+    ) -> tuple[float, float]:
+        """Return the loop's remaining hold time: now, and with the budget that becomes free within a day.
+
+        Append a condition if the first shortens a hold.
+        """
+        remaining = renewed = math.inf
         if self._limits and (limit := self._limits.get(loop.id)):
-            remaining = limit.max_hold_seconds - account.held_seconds
+            remaining = renewed = limit.max_hold_seconds - account.held_seconds
             if remaining < hold_cap:
                 conditions.append(BlockingCondition(UndecidedReason.PLAN_LIMIT))
-        if (budget := self._get_weekly_budget(loop.id)) is not None:
+        if (budget := self._compute_usable_budget(loop.id)) is not None:
             holds = self._ledger.list_holds(loop.id, now - WEEK_SECONDS)
             budget -= sum(seconds for _, seconds, _ in holds)
+            expiring = [seconds for end, seconds, _ in holds if end + WEEK_SECONDS < now + DAY_SECONDS]
             if budget < min(hold_cap, remaining):
-                is_renewed = any(end + WEEK_SECONDS < now + DAY_SECONDS for end, _, _ in holds)
-                conditions.append(BlockingCondition(UndecidedReason.HOLD_BUDGET, has_timeout=not is_renewed))
-            remaining = min(remaining, budget)
-        return max(remaining, 0.0)
+                conditions.append(BlockingCondition(UndecidedReason.HOLD_BUDGET, has_timeout=not expiring))
+            remaining, renewed = min(remaining, budget), min(renewed, budget + sum(expiring))
+        return max(remaining, 0.0), max(renewed, 0.0)
 
     def _limit_pulses(
         self, loop: Loop, account: SweepAccount, now: float, conditions: list[BlockingCondition]
