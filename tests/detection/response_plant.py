@@ -41,7 +41,7 @@ class ResponsePlant:
 
     def __init__(self, loop_ids, responses, seed, parameters="x", timeout_rate=0.0):
         self.responses, self.timeout_rate = responses, timeout_rate
-        self.own_gain = 300.0
+        self.own_gain, self.ramp_per_hour = 300.0, 0.0
         self.convert_reading = lambda loop_id, value: value
         self._rng, self._parameters = random.Random(seed), parameters
         self._times = {x: [-math.inf] for x in loop_ids}
@@ -90,6 +90,7 @@ class ResponsePlant:
     def read_channels(self, loop_id, now):
         rng, timeout_rate = self._rng, self.timeout_rate
         value = 100 + self.own_gain * self.read_parameters(loop_id, now)["x"] + rng.gauss(0, 1)
+        value += self.ramp_per_hour * now / 3600
         for response in self.responses:
             if response.pair[1] == loop_id:
                 fraction = self._advance_response(response, now)

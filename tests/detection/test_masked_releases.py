@@ -47,9 +47,12 @@ def test_immediate_effect_takes_few_washouts():
         assert not verdict.is_provisional and [x.probe_index for x in verdict.effects] == [1], seed
 
 
-def test_washout_that_no_trial_preceded_covers_no_look_at_another_level():
+@pytest.mark.parametrize("ramp_per_hour", [0, 15])
+def test_washout_that_no_trial_preceded_covers_no_look_at_another_level(ramp_per_hour):
     for seed in range(10):
-        verdict = IntermittentTunerSweep(seed).run_rounds(5).get(("a", "b"))
+        sweep = IntermittentTunerSweep(seed)
+        sweep.plant.ramp_per_hour = ramp_per_hour
+        verdict = sweep.run_rounds(5).get(("a", "b"))
         assert not verdict or verdict.coupled, seed
 
 

@@ -1,4 +1,4 @@
-"""A washout uses what the hold cap allows, and a clearance states the release that it rules out."""
+"""A washout lasts as long as the settings ask and the cap allows, and a clearance states that release."""
 
 import pytest
 
@@ -9,9 +9,10 @@ from vantra.planning.rounds.planner import LoopConstraint
 from vantra.protocol.verdicts import UndecidedReason
 
 
-def build_sweep(release_trials, seed, fleet_cap, agent_cap):
+def build_sweep(release_trials, seed, fleet_cap, agent_cap, max_release_seconds=None):
     responses = [Response("ab", 50, release=release_trials, **WITHIN_TRIALS)]
-    sweep = ResponseSweep("ab", responses, seed, settings=Settings(max_hold_seconds=fleet_cap))
+    settings = Settings(max_hold_seconds=fleet_cap, max_release_seconds=max_release_seconds)
+    sweep = ResponseSweep("ab", responses, seed, settings=settings)
     if agent_cap:
         sweep.constraints["a"] = LoopConstraint(remaining_hold_seconds=agent_cap)
     return sweep
@@ -27,9 +28,16 @@ def test_release_within_a_short_cap_is_not_cleared(fleet_cap, agent_cap):
 
 
 @pytest.mark.parametrize(("release_trials", "fleet_cap"), [(100, 3600), (120, 7200)])
-def test_longer_cap_confirms_a_later_release(release_trials, fleet_cap):
-    verdict = build_sweep(release_trials, 0, fleet_cap, None).run_to_deadline()["ab"]
+def test_max_release_seconds_confirms_a_later_release(release_trials, fleet_cap):
+    verdict = build_sweep(release_trials, 0, fleet_cap, None, fleet_cap / 2).run_to_deadline()["ab"]
     assert verdict.coupled and verdict.effect == pytest.approx(50, abs=1)
+
+
+@pytest.mark.parametrize(("max_release_seconds", "expected_seconds"), [(None, 900), (1, 900), (2400, 2400)])
+def test_washout_follows_max_release_seconds_and_not_the_cap(max_release_seconds, expected_seconds):
+    settings = Settings(max_hold_seconds=7200, max_release_seconds=max_release_seconds)
+    for verdict in ResponseSweep("ab", [], 0, settings=settings).run_to_deadline().values():
+        assert verdict.bounds[0].release_seconds == pytest.approx(expected_seconds, abs=3 * TRIAL_SECONDS)
 
 
 @pytest.mark.parametrize(

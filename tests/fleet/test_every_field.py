@@ -60,6 +60,7 @@ CHANGES = {
     "Settings.max_held_fraction": change_setting("max_held_fraction", 0.9),
     "Settings.max_concurrent_pushes": change_setting("max_concurrent_pushes", 1),
     "Settings.exclusion_groups": change_setting("exclusion_groups", [["r", "s"]]),
+    "Settings.max_release_seconds": change_setting("max_release_seconds", 1800),
     "Resource.id": Change(
         {("resources", 0, "id"): "t"} | {(x, "resources", 0): "t" for x in SENDER + RECEIVERS},
         **RISKY,

@@ -15,8 +15,14 @@ from vantra.detection.inference import budget, phases
 from vantra.detection.inference.confirmation import confirm_suspect
 from vantra.detection.inference.estimation import PairContext, update_tests
 from vantra.detection.inference.exact_values import restore_caused_values
+from vantra.detection.inference.further_probes import drop_released_readings
 from vantra.detection.inference.phases import CompletedPush, HoldContext, Push
 from vantra.detection.inference.raw_scale import has_gain_changed
+from vantra.detection.inference.relayed_sizes import (
+    discard_relayed_sizes,
+    is_sizing_exposed,
+    record_unsized_effects,
+)
 from vantra.detection.inference.segments import SegmentBuilder, ValidatedSegment
 from vantra.detection.inference.washout import (
     compute_train_washout,
@@ -24,6 +30,7 @@ from vantra.detection.inference.washout import (
     is_release_too_late,
     list_released_tests,
     record_washouts,
+    restore_withdrawn_tests,
 )
 from vantra.detection.kernels import compile_detector
 from vantra.detection.ledger import Ledger, Suspect
@@ -97,6 +104,7 @@ class _HoldAnalyzer:
             for x in train_ids
             if x in ledger.sender_indexes and x not in reconfigured_senders
         }
+        self.exposed_sizing_senders = [x for x in sorted(self.train_senders) if is_sizing_exposed(ledger, x)]
         verdicts = {verdict.sender: verdict for verdict in state.verdicts}
         self.cleared_senders = {
             x for x in (~ledger.is_open).nonzero()[0].tolist() if self.decisions.find_clearance(x)
@@ -116,6 +124,8 @@ class _HoldAnalyzer:
         waiting = self.suspects.keys() - self.train_senders
         for sender in self.train_senders:
             ledger.pairs[sender].sizing_count += ledger.pairs[sender].is_confirmed
+        for sender in self.exposed_sizing_senders:
+            record_unsized_effects(ledger, sender)
         self._charge_aborted_trains()
         self._void_interrupted_experiments()
         self._close_attenuated_couplings()
@@ -157,6 +167,7 @@ class _HoldAnalyzer:
             sender = ledger.sender_indexes.get(experiment.sender)
             reasons = {self.observation.abort_reason, self.voids.get(experiment.id)} - {None}
             is_planned = self.hold.start < experiment.start < self.hold.end and not experiment.train
+            is_planned &= experiment.sender in self.hold.retested_senders
             if sender is not None and sender not in self.measured_senders and is_planned and reasons:
                 # A receiver's hold is cancelled once its sender has left, and it is not told why.
                 has_left = not reasons.isdisjoint({VoidReason.OWNER_VETO, VoidReason.CANCELLED})
@@ -216,7 +227,7 @@ class _HoldAnalyzer:
         if not senders and channel.is_calibrated and (model.own_lag.is_final or not has_own_push):
             return
         isolated_values = dict(model.sensor.isolated_values)
-        readings = builder.ingest_readings(channel, pushes)
+        readings = drop_released_readings(ledger, channel, pushes, builder.ingest_readings(channel, pushes))
         validated = builder.build_segment(channel, pushes, readings, self.cleared_senders)
         # The pulses of a cleared pair, which serve other receivers, may show that it is not always inactive.
         shown = validated.segment.list_measured_senders() & self.cleared_senders
@@ -256,17 +267,24 @@ class _HoldAnalyzer:
                 released_tests=list_released_tests(ledger, index),
                 former_times=list_former_times(ledger, model.id),
             )
+            restore_withdrawn_tests(ledger, index, senders)
             fit = update_tests(channel, None if is_outdated else senders | shown, context)
             if expose_earlier_segments(model, ledger.pairs):
                 fit = update_tests(channel, None, context)
-            if is_stored and fit and record_washouts(ledger, index, fit, self._list_sender_holds()):
+            if is_stored and discard_relayed_sizes(ledger, index, self.exposed_sizing_senders):
+                fit = update_tests(channel, None, context)
+            retested = self.hold.retested_senders
+            if is_stored and fit and record_washouts(ledger, index, fit, self._list_sender_holds(), retested):
                 update_tests(channel, None, context)
         may_restart = is_stored and model.sensor.gain_change_count < MAX_GAIN_CHANGE_COUNT
         if may_restart and has_gain_changed(channel, fit):
             channel.restart_measurement()
 
     def _list_sender_holds(self) -> dict[int, tuple[float, float]]:
-        """Return the planned holds with their reported starts. After a failure, only a report counts."""
+        """Return the planned holds with their reported starts. After a failure, only a report counts.
+
+        The segment has no pulse that ended before the observation, so a hold counts from the last of those.
+        """
         planned, indexes = self.context.round_index.holds, self.ledger.sender_indexes
         reported = {
             x.sender: x.sender_hold
@@ -280,7 +298,13 @@ class _HoldAnalyzer:
             for x in indexes
             if x in planned and x not in failed
         }
-        return {indexes[x]: hold for x, hold in (reported | holds).items() if x in indexes}
+        reaching = self.context.round_index.list_reaching_experiments(self.observation.loop)
+        push_ends = {x.sender: x.end for x in reaching if x.end <= self.observation.start}
+        return {
+            indexes[x]: (max(start, push_ends.get(x, start)), end)
+            for x, (start, end) in (reported | holds).items()
+            if x in indexes
+        }
 
     def _record_looks(self, channel: ChannelState, validated: ValidatedSegment, pending: set[int]) -> None:
         ledger, segment = self.ledger, validated.segment
@@ -373,7 +397,7 @@ class _HoldAnalyzer:
         if pair.is_confirmed or not failure_count:
             return
         if sender in channel.list_refuted_senders():
-            channel.discard_exposed_looks(sender)
+            channel.discard_exposed_looks(sender, channel.model.segments)
         if pair.observed_responses or failure_count % REFUTING_FAILURE_COUNT:
             return
         if compute_train_washout(self.ledger, suspect) and is_release_too_late(self.ledger, suspect):

@@ -1,7 +1,7 @@
 """A mutable working copy of one channel's evidence, and what follows from it and the fleet."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 import numpy as np
 from numpy.typing import NDArray
@@ -242,9 +242,10 @@ class ChannelState:
             [] if self.model.sensor.is_coarse else np.flatnonzero(counts >= REFUTING_FAILURE_COUNT).tolist()
         )
 
-    def discard_exposed_looks(self, sender: int) -> None:
-        """Invalidate the looks at `sender` whose pulses another available loop could have relayed."""
-        for segment in self.model.segments:
+    def discard_exposed_looks(self, sender: int, segments: Iterable[Segment]) -> bool:
+        """Invalidate the looks at `sender` that an available loop could have relayed; return whether any."""
+        has_discarded = False
+        for segment in segments:
             looks = np.frombuffer(bytearray(segment.looks), LOOK_DTYPE)
             pulses, explorers = (
                 np.frombuffer(segment.pulses, PULSE_DTYPE),
@@ -254,7 +255,9 @@ class ChannelState:
             is_exposed = (explorers["start"] > pulses["start"]) | (explorers["end"] < pulses["end"])
             indexes = pulses["look"][is_exposed.any(axis=0)]
             looks["is_valid"][indexes] &= looks["sender"][indexes] != sender
+            has_discarded |= segment.looks != looks.tobytes()
             segment.looks = looks.tobytes()
+        return has_discarded
 
     def restart_measurement(self) -> None:
         """Forget the readings, and all that was learned from them in the channel's unit."""

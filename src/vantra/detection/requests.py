@@ -15,6 +15,7 @@ from vantra.detection.inference.bursts import list_burst_senders
 from vantra.detection.inference.neighbors import is_survey_due
 from vantra.detection.inference.noise_unit import MIN_DIFFERENCE_COUNT
 from vantra.detection.inference.raw_trains import shape_raw_train
+from vantra.detection.inference.relayed_sizes import MAX_RELATIVE_ERROR, is_sizing_exposed
 from vantra.detection.inference.screening import compute_first_deficit
 from vantra.detection.inference.sizing import has_imprecise_shape
 from vantra.detection.inference.washout import (
@@ -46,9 +47,7 @@ MAX_IGNORED_SPREAD_CELLS = 0.25
 STALLED_EXPERIMENT_COUNT = 2 * MAX_AWAITED_COUNT
 # After this many time constants, the rest of the loop's own transient is fitted.
 SETTLING_TIME_CONSTANTS = 1.5
-# Trains after a confirmation measure a slow effect until it has this relative error, or this many have run.
-MAX_RELATIVE_ERROR = 0.125
-MAX_SIZING_COUNT = 3
+MAX_SIZING_COUNT = 3  # Trains after a confirmation.
 MAX_UNCONFIRMED_SPREAD_COUNT = 2  # Senders that hold for a channel because they seem to raise its spread.
 LATE_READING_COUNT = 2  # After the expected fall of a response with its own shape.
 MAX_CELLS = np.iinfo(np.uint16).max
@@ -349,7 +348,8 @@ def _is_screening_over(ledger: Ledger, channel: ChannelState, senders: set[int])
 def build_payload(ledger: Ledger) -> bytes:
     """Return the encoded `DemandPayload`. Without open pairs, it only reports lags."""
     suspects, trains = ledger.select_suspects(), defaultdict(list)
-    for suspect in (suspects | select_unsized_tests(ledger)).values():
+    unsized = select_unsized_tests(ledger)
+    for suspect in (suspects | unsized).values():
         trains[suspect.channel].append(suspect)
     is_coupled = np.array([pair.is_confirmed for pair in ledger.pairs], bool)
     is_coupled[list(suspects)] = True
@@ -390,5 +390,6 @@ def build_payload(ledger: Ledger) -> bytes:
         _report_lags(ledger, suspects),
         unscreened_channels=tuple(unscreened_channels),
         washouts=tuple(x for x in washouts if x[-1]),
+        exposed_trains=tuple(x for x in unsized if is_sizing_exposed(ledger, x)),
     )
     return demand.encode_payload(payload)

@@ -98,6 +98,7 @@ class DemandPayload(msgspec.Struct, frozen=True, array_like=True, gc=False):
     unscreened_channels: tuple[int, ...] = ()
     # A sender, whether its train or its screening is meant, and for how long it and the receiver hold first.
     washouts: tuple[tuple[int, bool, float], ...] = ()
+    exposed_trains: tuple[int, ...] = ()  # Senders for whose trains only the required neighbors hold.
     has_rule_ids: bool = False  # Whether the stored `requests` have their last column. Encoding sets it.
 
 

@@ -23,6 +23,9 @@ class Settings(_Configuration, frozen=True):
     max_concurrent_pushes: int | None = None
     # At most one sender pushes on the resources of one group at a time.
     exclusion_groups: tuple[tuple[str, ...], ...] = ()
+    # The latest release of a response that washouts rule out; None for 60 trials. Longer washouts raise the
+    # held time, so set it only for a plant with such releases. See journal/washouts.md.
+    max_release_seconds: float | None = None
 
 
 class Resource(_Configuration, frozen=True):

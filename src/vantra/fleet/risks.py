@@ -14,6 +14,7 @@ from vantra.fleet.model import Fleet, Loop, Parameter, Settings
 _HARMLESS_FIELDS = frozenset(
     {"kind", "owner", "goal", "unit", "lag_seconds", "max_lag_seconds"}
     | {"min_effect", "min_effect_absolute", "false_alarm_rate", "detection_probability"}
+    | {"max_release_seconds"}
 )
 # Only a lower or a higher value, respectively, is risky. None is no bound.
 _LOWER_BOUNDS = frozenset({"low", "min", "min_rest_seconds", "min_dwell_seconds"})

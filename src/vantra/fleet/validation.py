@@ -152,6 +152,7 @@ def _format_violation(field: str, value: object, requirement: str) -> str:
 
 def _check_settings(settings: Settings, resource_ids: Set[str], loop_count: int) -> _Violations:
     yield from _check_durations(settings, "trial_seconds", "lease_seconds", "max_hold_seconds")
+    yield from _check_durations(settings, "max_release_seconds")
     yield from _check_durations(settings, "min_rest_seconds", allow_zero=True)
     yield from _check_positive(settings, "min_effect", "max_concurrent_pushes")
     rate, probability = settings.false_alarm_rate, settings.detection_probability

@@ -135,6 +135,8 @@ class Hold(msgspec.Struct, frozen=True, array_like=True):
     unavailable_loops: tuple[str, ...] = ()
     # In a diagnosis, by experiment id and channel id, the other loops that must hold for a recording.
     recordings: dict[str, dict[str, tuple[str, ...]]] | None = None
+    # Senders whose requests for another look this hold serves. Other pulses reach it by chance.
+    retested_senders: tuple[str, ...] = ()
 
 
 class RoundPlan(msgspec.Struct, frozen=True):

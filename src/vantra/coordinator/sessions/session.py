@@ -130,7 +130,10 @@ class Session:
         """Send the loop's configuration if it is new. The first call starts the service."""
         previous, services, self._loop = self.welcome, self._services, loop
         # No agent uses the groups, whose ids can exceed the size of a frame.
-        loop, settings = _expand_probes(loop), replace(topology.settings, exclusion_groups=())
+        loop, settings = (
+            _expand_probes(loop),
+            replace(topology.settings, exclusion_groups=(), max_release_seconds=None),
+        )
         if previous and (previous.loop, previous.settings) == (loop, settings):
             return
         delay_seconds = compute_acquire_delay(loop.id, topology, services.clock.speed)

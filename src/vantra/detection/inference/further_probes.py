@@ -6,12 +6,18 @@ response is therefore listed only if it shows in new looks, which follow a washo
 A probe without a visible response gets such looks too, unless a washout has shown that it has none.
 """
 
+import math
+from collections.abc import Sequence
+
 import numpy as np
 
 from vantra.detection.channel import VISIBLE_SCORE, ChannelState
 from vantra.detection.evidence import Neighbor
-from vantra.detection.inference.washout import count_masked_rises, mark_masked_tests
+from vantra.detection.inference.phases import CompletedPush, Push
+from vantra.detection.inference.segments import Readings
+from vantra.detection.inference.washout import START_TOLERANCE_TRIALS, count_masked_rises, mark_masked_tests
 from vantra.detection.ledger import Ledger, Suspect
+from vantra.experiment.demand import MIN_REFERENCE_COUNT
 from vantra.protocol.verdicts import Verdict
 
 
@@ -66,3 +72,25 @@ def remeasure_next_test(ledger: Ledger, sender: int, verdict: Verdict) -> None:
             entries.pop(probe, None)
         neighbor.unfinished_probes = [x for x in neighbor.unfinished_probes if x != probe]
         ledger.pairs[sender].remeasured_tests.append((channel.model.id, probe))
+
+
+def drop_released_readings(
+    ledger: Ledger, channel: ChannelState, pushes: Sequence[Push], readings: Readings
+) -> Readings:
+    """Drop the readings in which a sender that is measured again releases what its trials have started.
+
+    The releases of two probes add up there, and would pass for one large and slow response.
+    """
+    end = -math.inf
+    for push in pushes:
+        sender = ledger.sender_indexes.get(push.sender)
+        if sender is None or not (isinstance(push, CompletedPush) and _has_late_release(channel, sender)):
+            continue
+        if any(x == channel.model.id for x, _ in ledger.pairs[sender].remeasured_tests):
+            seconds = max(x.fall.total_seconds for x in channel.model.neighbors[sender].shapes.values())
+            end = max(end, push.sender_hold[0] + seconds + START_TOLERANCE_TRIALS * channel.trial_seconds)
+    # Each push keeps its reference. The start of a train's lease does not depend on its draw.
+    starts = (x.experiment.lease_start for x in pushes if isinstance(x, CompletedPush))
+    end = min(end, min(starts, default=end) - MIN_REFERENCE_COUNT * channel.period_seconds)
+    is_kept = readings.times > end
+    return readings._replace(times=readings.times[is_kept], values=readings.values[is_kept])

@@ -1,6 +1,7 @@
 """Find the changes of level and of spread that the fit of one hold leaves unexplained."""
 
 import math
+from collections.abc import Sequence
 
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
@@ -8,11 +9,13 @@ from numpy.typing import NDArray
 from scipy.special import bdtrc
 
 from vantra.detection.channel import ChannelState
+from vantra.detection.evidence import Segment
 from vantra.detection.inference.coincidence import EVENT_SCORE, compute_min_event
 from vantra.detection.inference.exact_values import mark_isolated_readings
 from vantra.detection.inference.raw_scale import (
     compute_min_scale,
 )
+from vantra.detection.inference.release_levels import MAX_DRIFT_SECONDS, MAX_LEVEL_RANGE
 from vantra.detection.inference.release_steps import ReleaseSteps
 from vantra.detection.signal import kalman
 from vantra.detection.signal.events import mark_pulses
@@ -22,8 +25,6 @@ from vantra.experiment.lag import FloatArray
 
 SETTLED_COUNT = 10  # Readings at the end of a washout, after the latest release.
 MEDIAN_LENGTH = 7  # A spike or a step moves no median of this many readings, or of their changes.
-# In multiples of the smallest event. Drift seldom moves the level this far in a hold, and a slow decay does.
-MAX_LEVEL_RANGE = 4.0
 MIN_CALM_FRACTION = 1 / 3  # The scale of `SETTLED_COUNT` normal changes is below this once in 300.
 MIN_RETURN_COUNT = 3  # Abrupt changes at the start of a pulse. A spike makes two.
 # That chance puts so many isolated values outside the second half of a washout. With none in that half, two
@@ -37,6 +38,16 @@ def _compute_medians(values: FloatArray) -> FloatArray:
     return np.asarray(np.median(sliding_window_view(values, min(MEDIAN_LENGTH, len(values))), axis=1))
 
 
+def _estimate_drift(segments: Sequence[Segment]) -> float:
+    """Return the change per second from the first to the last of `segments`, or 0 unless they are near.
+
+    Drift continues between holds, whereas a slow decay starts again in each.
+    """
+    first, last = (x.start + x.get_readings()[0][-1] / 2 for x in (segments[0], segments[-1]))
+    is_near = 0 < last - first < MAX_DRIFT_SECONDS
+    return float((segments[-1].baseline - segments[0].baseline) / (last - first)) if is_near else 0.0
+
+
 class HoldResiduals:
     """What the fit of one segment leaves unexplained, in the channel's unit. Error codes are included."""
 
@@ -47,7 +58,8 @@ class HoldResiduals:
         ramp = design.columns[:, design.ramp_index] * fit.coefficients[design.ramp_index]
         self._levels = segment.baseline + design.scale * (design.level + fit.residuals + ramp)
         self.steps = ReleaseSteps(channel, fit)
-        level_range = np.ptp(_compute_medians(fit.residuals + ramp)) * design.scale
+        slopes = 0.0, _estimate_drift(channel.model.segments[-2:])
+        level_range = min(np.ptp(_compute_medians(self._levels - x * design.times)) for x in slopes)
         self._has_level_changed = bool(len(self.shift_times) or level_range > MAX_LEVEL_RANGE * min_event)
         times = np.append(design.times, np.frombuffer(segment.code_times, "<f4"))
         values = np.append(

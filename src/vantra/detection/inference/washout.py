@@ -6,7 +6,7 @@ Long holds supply most washouts at no cost. A pair without one requests it when 
 """
 
 import math
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 
 import numpy as np
 from numpy.typing import NDArray
@@ -17,7 +17,6 @@ from vantra.detection.inference.clearing import MIN_DEFICIT_FRACTION
 from vantra.detection.inference.coincidence import compute_min_event
 from vantra.detection.inference.exact_values import is_rate_release_possible
 from vantra.detection.inference.hold_residuals import (
-    MAX_LEVEL_RANGE,
     MIN_CALM_FRACTION,
     RISE_COUNT,
     SETTLED_COUNT,
@@ -28,6 +27,7 @@ from vantra.detection.inference.raw_scale import (
     SETTLING_TRIALS,
     measure_settled_scale,
 )
+from vantra.detection.inference.release_levels import has_steady_level
 from vantra.detection.inference.release_steps import compute_rise_bound, has_rise
 from vantra.detection.inference.screening import compute_first_deficit
 from vantra.detection.inference.shape_search import MAX_RELEASE_TRIALS, compute_longest_release
@@ -80,15 +80,19 @@ def _compute_washout_range(ledger: Ledger, index: int, sender: int) -> tuple[flo
 def compute_washout_seconds(ledger: Ledger, index: int, sender: int, is_longest: bool = True) -> float:
     """Return the washout that the two loops' limits allow on the channel at `index`.
 
-    Once a response has shown, it lasts only as long as that response's release needs.
+    It outlasts `max_release_seconds`. Once a response has shown, it lasts as long as its release needs.
     """
     washout = ledger.pairs[sender].washouts.get(index, Washout())
     seconds, longest_seconds = _compute_washout_range(ledger, index, sender)
-    if _has_any_response(washout) and washout.release_seconds:
-        margin = SETTLED_COUNT * ledger.channels[index].period_seconds
+    channel, has_response = ledger.channels[index], _has_any_response(washout)
+    margin = SETTLED_COUNT * channel.period_seconds
+    if has_response and washout.release_seconds:
         longest_seconds = min(longest_seconds, max(seconds, washout.release_seconds + margin))
     elif not is_longest:
         longest_seconds = seconds
+    elif not has_response:
+        release = max(MAX_RELEASE_TRIALS * channel.trial_seconds, ledger.settings.max_release_seconds or 0.0)
+        longest_seconds = min(longest_seconds, release + margin)
     if washout.missed_count < HALVING_COUNT:
         return longest_seconds
     return max(seconds / (1 << int(washout.missed_count) - 1), min(washout.allowed_seconds, longest_seconds))
@@ -161,14 +165,16 @@ def _record_looks(
         looks = washout.looks.setdefault(probe, WashoutLooks())
         edges = list_edges(fit.segment, sender, probe)
         rise = float(edges[0, 0])
-        levels = [*looks.levels, residuals.compute_level(rise)]
+        level, has_shape = residuals.compute_level(rise), bool(fit.model.get_shape(sender, probe))
+        has_step = has_shape or residuals.has_shift(rise)  # A shape leaves no shift in the residuals.
+        looks.timed_levels.append((fit.segment.start + rise, level))
+        looks.has_step, levels = looks.has_step or has_step, [*looks.levels, level]
         looks.lead_seconds, looks.levels = max(looks.lead_seconds, rise - start), [min(levels), max(levels)]
         scale, has_returned = residuals.get_scale(rise), residuals.has_noise_returned(rise)
         washout.is_requested |= has_returned and scale < MIN_CALM_FRACTION * channel.model.noise.unit
         # Under a short cap, a whole washout has too few readings for `scale`.
         if rise - start >= seconds and (scale < math.inf or rise >= seconds):
-            has_shape = bool(fit.model.get_shape(sender, probe))  # It leaves no shift in the residuals.
-            has_response = has_returned or has_shape or residuals.has_shift(rise)
+            has_response = has_returned or has_step
             if seconds < MAX_RELEASE_TRIALS * channel.trial_seconds:  # A longer one outlasts those releases.
                 has_response |= residuals.has_gap_ended(rise)
             has_response |= residuals.has_more_values((start, rise), is_at_pulse=True)
@@ -184,12 +190,16 @@ def _record_looks(
 
 
 def record_washouts(
-    ledger: Ledger, index: int, fit: SegmentFit, holds: Mapping[int, tuple[float, float]]
+    ledger: Ledger,
+    index: int,
+    fit: SegmentFit,
+    holds: Mapping[int, tuple[float, float]],
+    retested_senders: Collection[str],
 ) -> bool:
     """Add the newest segment of the channel at `index`. Return whether its noise model is outdated.
 
     `holds` has, by sender, the interval in which it held, in service time. Only a sender with a valid look
-    has reported that it did.
+    has reported that it did. Only a hold that was planned for one of `retested_senders` can miss its washout.
     """
     channel, segment, times = ledger.channels[index], fit.segment, fit.design.times
     residuals, measured = HoldResiduals(channel, fit), segment.list_measured_senders()
@@ -203,7 +213,8 @@ def record_washouts(
         start, end = (x - segment.start for x in holds[sender])
         seconds = compute_washout_seconds(ledger, index, sender) - tolerance
         if sender in measured:
-            is_due = washout.is_requested and mark_masked_tests(ledger, index, sender).any()
+            is_due = washout.is_requested and pair.sender in retested_senders
+            is_due = is_due and bool(mark_masked_tests(ledger, index, sender).any())
             count = sum(x.count for x in washout.looks.values())
             _record_looks(channel, residuals, washout, sender, start, seconds)
             is_missed = count == sum(x.count for x in washout.looks.values())
@@ -226,7 +237,8 @@ def record_washouts(
                 and not _may_keep_values(channel, sender, probes, spans[0][1] - spans[0][0])
             ):
                 washout.steady_bound = min(washout.steady_bound, bound)
-                washout.steady_levels.append(residuals.compute_level((settled_at + spans[0][1]) / 2))
+                washout.steady_levels.append(residuals.compute_level(time := (settled_at + spans[0][1]) / 2))
+                washout.steady_times.append(segment.start + time)
                 washout.steady_count += weight
                 washout.steady_seconds = min(washout.steady_seconds, spans[0][1] - spans[0][0])
                 washout.unseen_seconds = min(washout.unseen_seconds, float(times[0] - start))
@@ -257,10 +269,8 @@ def _is_covered(channel: ChannelState, washout: Washout, looks: WashoutLooks) ->
     """Return whether steady washouts show that no release has masked the `looks`."""
     # A release that ended before the first reading has masked only the looks with a shorter lead.
     min_lead = washout.unseen_seconds - START_TOLERANCE_TRIALS * channel.trial_seconds
-    # A washout is also steady if no trial has started the response. Masked looks then have another level.
-    distances = [min((abs(x - y) for y in washout.steady_levels), default=0.0) for x in looks.levels]
-    is_level_equal = max(distances, default=0.0) < MAX_LEVEL_RANGE * compute_min_event(channel)
-    return _is_steady(washout) and looks.lead_seconds >= min_lead and is_level_equal
+    is_steady = _is_steady(washout) and looks.lead_seconds >= min_lead
+    return is_steady and has_steady_level(washout, looks, compute_min_event(channel))
 
 
 def compute_ruled_out_release(ledger: Ledger, index: int, sender: int) -> float:
@@ -349,11 +359,30 @@ def _is_unit_in_doubt(ledger: Ledger, index: int) -> bool:
 
 def _withdraw_tests(ledger: Ledger, index: int, sender: int, is_masked: NDArray[np.bool_]) -> None:
     """Request a look after a washout at each of the sender's tests that `is_masked` marks."""
-    channel = ledger.channels[index]
+    channel, washout = ledger.channels[index], ledger.pairs[sender].washouts.setdefault(index, Washout())
+    if not (ledger.pairs[sender].is_confirmed or _has_any_response(washout)):
+        for probe, ranges in channel.tests[["probe", "cleared"]][is_masked].tolist():
+            washout.looks.setdefault(probe, WashoutLooks()).withdrawn_ranges = ranges
     channel.tests["cleared"][is_masked] = 0
     channel.tests["deficit"][is_masked] = _compute_min_deficit(ledger)
     channel.tests["delay"][is_masked] = MAX_EXCESS_DELAY_TRIALS * channel.trial_seconds
-    ledger.pairs[sender].washouts.setdefault(index, Washout()).is_requested = True
+    washout.is_requested = True
+
+
+def restore_withdrawn_tests(ledger: Ledger, index: int, pushed_senders: Collection[int]) -> None:
+    """Before a new segment, clear again the tests that lack only a washout, which it may supply at no cost.
+
+    `request_washouts` withdraws those that it does not cover. A new look decides those of `pushed_senders`.
+    """
+    tests = ledger.channels[index].tests
+    for sender, pair in enumerate(ledger.pairs):
+        for probe, looks in pair.washouts[index].looks.items() if index in pair.washouts else ():
+            ranges, looks.withdrawn_ranges = looks.withdrawn_ranges, 0
+            if ranges and sender not in pushed_senders:
+                # The evidence of a test may have been discarded since.
+                is_restored = np.isfinite(tests["error"]) & (tests["first_deflection"] > 0)
+                is_restored &= (tests["sender"] == sender) & (tests["probe"] == probe)
+                tests["cleared"][is_restored], tests["deficit"][is_restored] = ranges, 0.0
 
 
 def _compute_min_deficit(ledger: Ledger) -> float:

@@ -76,6 +76,7 @@ class Requests(NamedTuple):
     priorities: IntArray  # See `ReceiverDemand.pair_priorities`.
     is_urgent: NDArray[np.bool_]  # It does not wait to be shared by more.
     ration_weights: NDArray[np.float32]  # Scales its progress. 0 unless its sender's time is rationed.
+    holds_relays: NDArray[np.bool_]  # It is a train for which all loops on the channel's resources hold.
 
     @property
     def probe_keys(self) -> IntArray:
@@ -157,11 +158,11 @@ class RoundDemand:
         return restricted
 
     def list_possible_relays(self, requests: Requests) -> tuple[IntArray, IntArray]:
-        """Return (request index, loop) for each train and each loop on its channel that can hold.
+        """Return (request index, loop) for each train that `holds_relays` and each loop that can hold.
 
         A clearance bounds the effect of one loop, but a train detects the sum of all that react to it.
         """
-        fleet, trains = self._fleet, np.flatnonzero(requests.cell_counts)
+        fleet, trains = self._fleet, np.flatnonzero(requests.holds_relays)
         owners, resources = gather_rows(fleet.channel_resources, requests.channels[trains])
         entries, loops = gather_rows(fleet.senders_by_lock, resources)
         rows = trains[owners[entries]]
@@ -231,6 +232,7 @@ class RoundDemand:
         is_carried = np.zeros(len(fleet.senders.values), bool)  # By pair.
         self._washout_cells = np.zeros((len(fleet.senders.values), 2), np.int32)  # By pair: screening, train.
         self._priorities = np.full(len(fleet.senders.values), UNMAPPED_PRIORITY, np.int32)  # By pair.
+        self._is_exposed = np.zeros(len(fleet.senders.values), bool)  # By pair.
         self.is_unscreened = np.zeros(len(fleet.channel_loops), bool)  # By channel.
         for index, loop_id in enumerate(fleet.loop_ids):
             summary = request.demands.get(loop_id)
@@ -252,6 +254,8 @@ class RoundDemand:
                         self._priorities[slice(*fleet.senders.offsets[index : index + 2])] = (
                             summary.pair_priorities
                         )
+                    for sender in payload.exposed_trains:
+                        self._is_exposed[fleet.senders.offsets[index] + sender] = True
                     if summary.carried_senders and request.remaining_fraction > SHARED_DEADLINE_FRACTION:
                         is_carried[fleet.senders.offsets[index] + summary.carried_senders] = True
         loops = np.array(indexes, np.int64)
@@ -361,6 +365,7 @@ class RoundDemand:
             self._priorities[pairs],
             np.zeros(len(rows), bool),
             np.zeros(len(rows), np.float32),
+            (counts > 0) & ~self._is_exposed[pairs],
         )
 
     def _compute_washout_limits(

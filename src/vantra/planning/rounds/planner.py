@@ -89,6 +89,7 @@ class RoundPlanner:
         )
         unavailable_loops = demand.list_unavailable_neighbors(loops)
         covariates = self._list_covariates(demand, requests, hold_cells)
+        retested_senders = self._list_retested_senders(requests)
         holds = tuple(
             Hold(
                 fleet.loop_ids[loop],
@@ -98,6 +99,7 @@ class RoundPlanner:
                 required_loops.get(loop, ()),
                 tuple(sorted(covariates[loop].union(unavailable_loops.get(loop, ())))),
                 unavailable_loops.get(loop, ()),
+                retested_senders=tuple(sorted(retested_senders[loop])),
             )
             for loop, (start, end) in zip(loops.tolist(), times.tolist(), strict=True)
         )
@@ -105,6 +107,13 @@ class RoundPlanner:
         seconds = attribute_held_time(fleet, demand, requests, request_jobs, jobs, schedule)
         start, end = float(times.min()), float(times.max())
         return RoundPlan(request.round_id, request.sweep_id, start, end, holds, experiments, seconds)
+
+    def _list_retested_senders(self, requests: Requests) -> dict[int, set[str]]:
+        """Return `Hold.retested_senders` by loop index."""
+        rows, senders = np.flatnonzero(~requests.is_first & (requests.cell_counts == 0)), defaultdict(set)
+        for receiver, sender in np.column_stack([requests.receivers[rows], requests.senders[rows]]).tolist():
+            senders[receiver].add(self._fleet.loop_ids[sender])
+        return senders
 
     def _list_covariates(
         self, demand: RoundDemand, requests: Requests, holds: IntArray

@@ -1,0 +1,63 @@
+"""Long holds supply washouts at no cost, also under drift and after a washout was requested."""
+
+import string
+
+import pytest
+
+from tests.detection.response_plant import ResponseSweep
+from vantra.detection.evidence import Washout, WashoutLooks, decode_evidence
+from vantra.detection.inference.release_levels import has_steady_level
+
+HOUR = 3600.0
+RISING_WASHOUT = Washout(steady_levels=[100.0, 120.0], steady_times=[0.0, HOUR])
+
+
+@pytest.mark.parametrize(
+    ("timed_levels", "has_step", "is_steady"),
+    [
+        ([(2 * HOUR, 141.0)], False, True),
+        ([(2 * HOUR, 141.0), (9 * HOUR, 50.0)], False, True),
+        ([(2 * HOUR, 141.0)], True, False),
+        ([(2 * HOUR, 147.0)], False, False),
+        ([(5 * HOUR, 200.0)], False, False),
+        ([(30 * HOUR, 105.0)], False, False),
+    ],
+    ids=[
+        "on_the_drift",
+        "one_on_the_drift",
+        "step_at_a_pulse",
+        "off_the_drift",
+        "too_late",
+        "level_by_chance",
+    ],
+)
+def test_level_of_a_look_is_compared_with_the_drift_of_the_washouts(timed_levels, has_step, is_steady):
+    looks = WashoutLooks(levels=[x for _, x in timed_levels], timed_levels=timed_levels, has_step=has_step)
+    assert has_steady_level(RISING_WASHOUT, looks, min_event=2.0) == is_steady
+
+
+@pytest.mark.parametrize(("steady_levels", "is_steady"), [([100.0, 102.0], True), ([100.0], False)])
+def test_two_washouts_without_drift_cover_a_look_at_any_time(steady_levels, is_steady):
+    looks = WashoutLooks(levels=[105.0], timed_levels=[(30 * HOUR, 105.0)])
+    assert has_steady_level(Washout(steady_levels=steady_levels), looks, min_event=2.0) == is_steady
+
+
+def test_washouts_that_were_stored_without_times_predict_no_level():
+    looks = WashoutLooks(levels=[140.0], timed_levels=[(2 * HOUR, 140.0)])
+    assert not has_steady_level(Washout(steady_levels=[100.0, 120.0]), looks, min_event=2.0)
+
+
+def test_long_first_pass_under_drift_clears_most_pairs_without_another_experiment():
+    loop_ids = string.ascii_letters[:40]
+    sweep, experiment_counts = ResponseSweep(loop_ids, [], 0), {}
+    sweep.plant.ramp_per_hour = 20
+    for _ in range(5):
+        sweep.run_rounds(1)
+        for receiver, state in sweep.states.items():
+            for pair in decode_evidence(state).pairs:
+                if any(x.is_requested for x in pair.washouts.values()):
+                    experiment_counts.setdefault((pair.sender, receiver), pair.experiment_count)
+    verdicts = sweep.run_rounds(0)
+    assert len(verdicts) > len(loop_ids) * (len(loop_ids) - 1) / 2
+    requested = experiment_counts.keys() & verdicts.keys()
+    assert any(sweep.get_pair(*x).experiment_count == experiment_counts[x] for x in requested)
