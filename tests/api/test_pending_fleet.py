@@ -16,7 +16,7 @@ from vantra.coordinator.sweeps.fleet_change import FleetActivator
 def delay_activation(monkeypatch):
     """Keep each version pending, as the lack of a leader does."""
     monkeypatch.setattr(FleetActivator, "_examine_queue", lambda *_: asyncio.Event().wait())
-    monkeypatch.setattr("vantra.coordinator.fleet_registry.ACTIVATION_TIMEOUT_SECONDS", 0.01)
+    monkeypatch.setattr("vantra.coordinator.fleet_requests.ACTIVATION_TIMEOUT_SECONDS", 0.01)
 
 
 def build_fleet(high):
@@ -26,7 +26,12 @@ def build_fleet(high):
 
 
 async def load_pending_high(server):
-    return (await server.coordinator.fleets.load_newest_fleet()).loops[0].parameters["setpoint"].high
+    return (
+        (await server.coordinator.fleets.requests.load_newest())
+        .topology.fleet.loops[0]
+        .parameters["setpoint"]
+        .high
+    )
 
 
 async def test_previous_file_withdraws_a_pending_version(server, run_command, tmp_path):  # noqa: F811

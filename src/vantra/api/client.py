@@ -69,6 +69,9 @@ class ApiClient:
     async def put(self, path: str, body: object, /, **query: object) -> Any:
         return await self.send_request("PUT", path, body=body, query=query)
 
+    async def patch(self, path: str, body: object, /, **query: object) -> Any:
+        return await self.send_request("PATCH", path, body=body, query=query)
+
     async def send_request(
         self,
         method: str,

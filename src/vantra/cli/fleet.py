@@ -14,53 +14,126 @@ from vantra.cli.output import escape_text, format_sample, format_time, print_tab
 
 MAX_LISTED_RISKS = 5
 
+DryRun = Annotated[bool, typer.Option("--dry-run", help="Only show the difference.")]
+Yes = Annotated[
+    bool,
+    typer.Option(
+        "--yes", "-y", help="Remove loops, widen pushes, loosen limits and undo changes without asking."
+    ),
+]
+LoopFile = Annotated[
+    Path, typer.Argument(metavar="FILE", help="YAML or JSON with `loops`, and optionally new `resources`.")
+]
+ExpectedVersion = Annotated[
+    int | None,
+    typer.Option(min=1, help="Fail if one of the loops has changed since this version of the fleet."),
+]
+
 
 async def apply_fleet(
     session: Session,
     path: Annotated[Path, typer.Argument(metavar="FLEET", help="A YAML or JSON file.")],
-    dry_run: Annotated[bool, typer.Option("--dry-run", help="Only show the difference.")] = False,
-    yes: Annotated[
-        bool, typer.Option("--yes", "-y", help="Remove loops, widen pushes and loosen limits without asking.")
-    ] = False,
+    dry_run: DryRun = False,
+    yes: Yes = False,
+    owner: Annotated[str | None, typer.Option(help="Replace only the loops of this owner.")] = None,
 ) -> None:
     """Show the difference to the cluster's newest fleet version, and apply it."""
     import msgspec
 
-    from vantra.documents.loading import MAX_DOCUMENT_BYTES
+    from vantra.documents.loading import MAX_DOCUMENT_BYTES, load_document
     from vantra.fleet.loading import load_fleet
     from vantra.fleet.model import Fleet
-    from vantra.fleet.risks import list_risky_changes
 
-    fleet = load_fleet(path)
-    body = msgspec.json.encode(fleet)
+    # An owner's file is valid only together with the cluster's settings and resources.
+    body = msgspec.json.encode(load_fleet(path) if owner is None else load_document(path, Fleet, "fleet"))
     if (
         len(body) > MAX_DOCUMENT_BYTES and path.is_file()
     ):  # YAML anchors and integers are shorter in the file.
         body = path.read_bytes()
-    preview = await session.client.put("/v1/fleet", body, dry_run=True)
+    preview = await session.client.put("/v1/fleet", body, dry_run=True, owner=owner)
+    if _review_difference(session, preview, dry_run, yes):
+        update = await session.client.put("/v1/fleet", body, expected_version=preview["version"], owner=owner)
+        session.print_result(update, _print_update)
+
+
+async def add_loops(session: Session, path: LoopFile, dry_run: DryRun = False, yes: Yes = False) -> None:
+    """Add the loops of a file to the fleet. It fails if one exists with another configuration."""
+    edit = _load_edit(path)
+    edit["expected_versions"] = {loop["id"]: 0 for loop in edit["loops"]}
+    await _edit_fleet(session, edit, dry_run, yes)
+
+
+async def update_loops(
+    session: Session,
+    path: LoopFile,
+    expected_version: ExpectedVersion = None,
+    dry_run: DryRun = False,
+    yes: Yes = False,
+) -> None:
+    """Replace existing loops with those of a file, such as an edited output of `vantra fleet show --loop`."""
+    edit = _load_edit(path)
+    if expected_version:
+        edit["expected_versions"] = {loop["id"]: expected_version for loop in edit["loops"]}
+    await _edit_fleet(session, edit, dry_run, yes, may_add=False)
+
+
+async def remove_loops(
+    session: Session,
+    loops: Annotated[list[str], typer.Argument(metavar="LOOP...")],
+    expected_version: ExpectedVersion = None,
+    dry_run: DryRun = False,
+    yes: Yes = False,
+) -> None:
+    """Remove loops from the fleet, and their verdicts from the live map."""
+    versions = dict.fromkeys(loops, expected_version) if expected_version else {}
+    await _edit_fleet(session, {"removed_loops": loops, "expected_versions": versions}, dry_run, yes)
+
+
+def _load_edit(path: Path) -> dict[str, Any]:
+    import msgspec
+
+    from vantra.documents.loading import load_document
+    from vantra.fleet.edits import FleetEdit
+
+    edit = load_document(path, FleetEdit, "change")
+    if not edit.loops or edit.removed_loops or edit.removed_resources:
+        raise CommandError(f"{path}: must have loops, and neither removed_loops nor removed_resources")
+    return {"expected_versions": {}, **msgspec.to_builtins(edit)}
+
+
+async def _edit_fleet(
+    session: Session, edit: dict[str, Any], dry_run: bool, yes: bool, may_add: bool = True
+) -> None:
+    """A loop without an expected version must stay as the preview found it."""
+    preview = await session.client.patch("/v1/fleet", edit, dry_run=True)
+    difference = preview["difference"]
+    unknown_ids = set(edit.get("removed_loops", ())).difference(difference["removed_loops"])
+    unknown_ids.update(() if may_add else difference["added_loops"])
+    if unknown_ids:
+        sample = format_sample(sorted(unknown_ids), MAX_LISTED_RISKS)
+        raise CommandError(f"the fleet has no loop {escape_text(sample)}")
+    if _review_difference(session, preview, dry_run, yes):
+        versions = dict.fromkeys(
+            difference["changed_loops"] + difference["removed_loops"], preview["version"]
+        )
+        edit["expected_versions"] = versions | edit["expected_versions"]
+        session.print_result(await session.client.patch("/v1/fleet", edit), _print_update)
+
+
+def _review_difference(session: Session, preview: dict[str, Any], dry_run: bool, yes: bool) -> bool:
+    """Print the result of a dry run, and return whether to apply it."""
     if dry_run or not any(preview["difference"].values()):
         session.print_result(preview, _print_difference)
-        return
+        return False
     if not session.is_json:
         _print_difference(preview)
-    risks = []
+    risks = preview["risks"]
     if removed_loops := preview["difference"]["removed_loops"]:
-        risks.append(
-            f"removes {format_sample(removed_loops, MAX_LISTED_RISKS)} from the fleet, "
-            "and their verdicts from the live map"
-        )
-    if preview["version"] and preview["difference"]["changes"] and not yes:
-        old_fleet = await _fetch_fleet(session, preview["is_pending"])
-        risks += list_risky_changes(msgspec.convert(old_fleet, Fleet), fleet)
+        sample = format_sample(removed_loops, MAX_LISTED_RISKS)
+        risks = [f"removes {sample} from the fleet, and their verdicts from the live map", *risks]
     if risks and not yes:
         _confirm_risks(risks)
-    update = await session.client.put("/v1/fleet", body, expected_version=preview["version"])
-    session.print_result(update, _print_update)
-
-
-async def _fetch_fleet(session: Session, is_newest: bool) -> Any:
-    """Nodes of earlier releases refuse the parameter `newest`, so it is sent only if it is set."""
-    return await session.client.get("/v1/fleet", newest=is_newest or None)
+    return True
 
 
 def _confirm_risks(risks: list[str]) -> None:
@@ -113,10 +186,19 @@ def print_pending_changes(changes: list[dict[str, Any]], count: int = 0) -> None
 async def show_fleet(
     session: Session,
     newest: Annotated[bool, typer.Option("--newest", help="Include the pending changes.")] = False,
+    owner: Annotated[str | None, typer.Option(help="Only the loops of this owner.")] = None,
+    loop: Annotated[
+        str | None, typer.Option(help="Only this loop with its version, for `vantra fleet update`.")
+    ] = None,
 ) -> None:
     """Print the fleet in force as JSON, which `vantra fleet apply` accepts."""
-    indented = json.dumps(await _fetch_fleet(session, newest), indent=2).encode()
-    sys.stdout.buffer.write(fit_size_limit(indented, "fleet"))
+    if loop is None:
+        document = await session.client.get("/v1/fleet", newest=newest, owner=owner)
+    elif owner is None:
+        document = await session.client.get("/v1/fleet/loop", id=loop)
+    else:
+        raise CommandError("--loop and --owner exclude each other")
+    sys.stdout.buffer.write(fit_size_limit(json.dumps(document, indent=2).encode(), "fleet"))
 
 
 async def list_loops(
@@ -142,6 +224,9 @@ def _print_items(items: list[dict[str, Any]]) -> None:
 def register_commands(app: typer.Typer) -> None:
     fleet = typer.Typer(no_args_is_help=True, help="Apply and inspect the fleet configuration.")
     fleet.command("apply")(connect_command(apply_fleet))
+    fleet.command("add")(connect_command(add_loops))
+    fleet.command("update")(connect_command(update_loops))
+    fleet.command("remove")(connect_command(remove_loops))
     fleet.command("show")(connect_command(show_fleet))
     fleet.command("loops")(connect_command(list_loops))
     fleet.command("resources")(connect_command(list_resources))

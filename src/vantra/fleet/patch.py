@@ -16,10 +16,17 @@ class FleetPatch(msgspec.Struct, frozen=True, omit_defaults=True):
     loops: dict[str, Loop | None] = {}
     resources: dict[str, Resource | None] = {}
     settings: Settings | None = None
+    loop_versions: dict[str, int] = {}  # For `loops`: the version of the request that each is from.
 
     @property
     def is_empty(self) -> bool:
         return not (self.loops or self.resources or self.settings)
+
+    def select_loops(self, loop_ids: Iterable[str]) -> "FleetPatch":
+        """Return the patch with only these of its loops."""
+        loops = {x: self.loops[x] for x in loop_ids}
+        versions = {x: self.loop_versions[x] for x in loops if x in self.loop_versions}
+        return FleetPatch(loops, self.resources, self.settings, versions)
 
     def overlaps_patch(self, other: "FleetPatch") -> bool:
         return bool(
@@ -33,12 +40,13 @@ def merge_patches(patches: Iterable[FleetPatch]) -> FleetPatch:
     """Return one patch with the effect of `patches` in their order."""
     loops: dict[str, Loop | None] = {}
     resources: dict[str, Resource | None] = {}
-    settings = None
+    settings, versions = None, dict[str, int]()
     for patch in patches:
         loops |= patch.loops
         resources |= patch.resources
+        versions |= patch.loop_versions
         settings = patch.settings or settings
-    return FleetPatch(loops, resources, settings)
+    return FleetPatch(loops, resources, settings, versions)
 
 
 def update_entries(entries: Mapping[str, _Entry], updates: Mapping[str, _Entry | None]) -> dict[str, _Entry]:

@@ -115,6 +115,13 @@ class Topology:
         self.senders_by_resource = update_members(old.senders_by_resource, senders)
         self.receivers_by_resource = update_members(old.receivers_by_resource, receivers)
 
+    def list_changed_loops(self, old: "Topology") -> list[str]:
+        """Return the loops that are not the same object in both, which includes every changed one."""
+        loops, old_loops = self.loops, old.loops
+        changed_ids = [x for x, loop in loops.items() if old_loops.get(x) is not loop]
+        is_complete = len(old_loops) == len(loops) - sum(x not in old_loops for x in changed_ids)
+        return changed_ids if is_complete else changed_ids + [x for x in old_loops if x not in loops]
+
     def select_neighborhood(self, loop_id: str) -> "Topology":
         """Return the sub-fleet of the loop and its senders, with the same limit on held loops."""
         loops = tuple(self.loops[x] for x in (loop_id, *self.list_senders(loop_id)))

@@ -2,11 +2,14 @@
 
 import math
 import re
+import threading
 from collections import Counter
 from collections.abc import Collection, Iterator, Sequence, Set
 
 from vantra.documents.errors import format_value, raise_problems
 from vantra.fleet.model import Channel, Fleet, Loop, Parameter, Resource, Settings
+from vantra.fleet.patch import FleetPatch, update_entries
+from vantra.fleet.topology import Topology
 
 MAX_LOOPS = 100_000
 MAX_RESOURCES = 100_000
@@ -50,30 +53,63 @@ def is_valid_identifier(text: str) -> bool:
 
 def validate_fleet(fleet: Fleet) -> None:
     """Raise `DocumentError` if `fleet` violates a rule or exceeds a limit."""
-    raise_problems(_find_size_problems(fleet))
+    raise_problems(_find_count_problems(fleet))
     validate_values(fleet)
-    raise_problems(_find_receiver_size_problems(fleet))
-    raise_problems(_find_test_count_problems(fleet))
+    sizes = _FleetSizes()
+    for loop in fleet.loops:
+        sizes.add_loop(loop)
+    sizes.check_limits(fleet.loops, len(fleet.loops))
 
 
 def validate_values(fleet: Fleet) -> None:
     """Like `validate_fleet`, without the limits on the numbers of loops, pairs and senders."""
-    raise_problems(_find_value_problems(fleet))
+    raise_problems(
+        _find_value_problems(fleet, {resource.id for resource in fleet.resources}, len(fleet.loops))
+    )
 
 
-def _find_size_problems(fleet: Fleet) -> Iterator[str]:
+class PatchValidator:
+    """Checks a patch in a time that depends on its neighborhood. It keeps the sizes of the last fleet."""
+
+    def __init__(self) -> None:
+        self._topology = Topology(Fleet((), ()))
+        self._sizes = _FleetSizes()
+        self._lock = threading.Lock()  # The thread of a cancelled request may still be running.
+
+    def validate_patch(self, topology: Topology, patch: FleetPatch) -> None:
+        """Like `validate_fleet` for the patched fleet. `topology` must be valid, and keep its settings."""
+        raise_problems(_find_patch_problems(topology, patch))
+        new = topology.apply_patch(patch)
+        raise_problems(_find_count_problems(new.fleet))
+        resources = {resource for loop in patch.loops.values() if loop for resource in loop.resources}
+        receiver_ids = sorted({x for resource in resources for x in new.receivers_by_resource[resource]})
+        with self._lock:
+            for loop_id in new.list_changed_loops(self._topology):
+                for loops, sign in ((self._topology.loops, -1), (new.loops, 1)):
+                    if loop_id in loops:
+                        self._sizes.add_loop(loops[loop_id], sign)
+            self._topology = new
+            self._sizes.check_limits([new.loops[x] for x in receiver_ids], len(new.loops))
+
+
+def _find_patch_problems(topology: Topology, patch: FleetPatch) -> Iterator[str]:
+    resource_ids = update_entries(
+        topology.resource_kinds, {x: new and new.kind for x, new in patch.resources.items()}
+    ).keys()
+    loops = [loop for loop in patch.loops.values() if loop]
+    if removed_ids := {x for x, resource in patch.resources.items() if resource is None}:
+        others = (x for x in topology.loops.values() if x.id not in patch.loops)
+        loops += (loop for loop in others if not removed_ids.isdisjoint(loop.resources))
+    added_count = sum((loop is not None) - (x in topology.loops) for x, loop in patch.loops.items())
+    changed = Fleet(tuple(filter(None, patch.resources.values())), tuple(loops), topology.settings)
+    return _find_value_problems(changed, resource_ids, len(topology.loops) + added_count)
+
+
+def _find_count_problems(fleet: Fleet) -> Iterator[str]:
     if not 1 <= len(fleet.loops) <= MAX_LOOPS:
         yield f"loops has {len(fleet.loops):,} entries: must have 1 to {MAX_LOOPS:,}"
     if len(fleet.resources) > MAX_RESOURCES:
         yield f"resources has {len(fleet.resources):,} entries: the limit is {MAX_RESOURCES:,}"
-    member_counts = Counter(resource for loop in fleet.loops for resource in loop.resources)
-    for resource, count in member_counts.items():
-        if count > MAX_RESOURCE_MEMBERS:
-            name = format_value(resource)
-            yield f"resource {name} has {count:,} loops: the limit is {MAX_RESOURCE_MEMBERS:,}"
-    pair_count = sum(count * (count - 1) for count in member_counts.values())
-    if pair_count > MAX_PAIRS:
-        yield f"the resources have {pair_count:,} ordered pairs of loops: the limit is {MAX_PAIRS:,}"
 
 
 def _count_limited_probes(loop: Loop) -> int:
@@ -81,21 +117,48 @@ def _count_limited_probes(loop: Loop) -> int:
     return len(loop.probes) or 2 * bool(loop.parameters)
 
 
-def _find_receiver_size_problems(fleet: Fleet) -> Iterator[str]:
-    sender_counts = Counter(
-        resource for loop in fleet.loops if loop.parameters for resource in loop.resources
-    )
-    probe_counts = Counter(
-        resource for loop in fleet.loops for resource in loop.resources * _count_limited_probes(loop)
-    )
-    for loop in fleet.loops:
-        resources = [
-            resource for channel in loop.channels for resource in loop.get_channel_resources(channel)
-        ]
-        sender_count = sum(sender_counts[resource] - bool(loop.parameters) for resource in set(resources))
-        test_count = sum(probe_counts[resource] for resource in resources) - len(
-            resources
-        ) * _count_limited_probes(loop)
+class _FleetSizes:
+    """Sums over the loops of each resource."""
+
+    def __init__(self) -> None:
+        self._member_counts = Counter[str]()
+        self._sender_counts = Counter[str]()
+        self._limited_probe_counts = Counter[str]()
+        self._probe_counts = Counter[str]()
+        self._channel_counts = Counter[str]()
+        self._own_test_counts = Counter[str]()  # A loop's probes do not test its own channels.
+
+    def add_loop(self, loop: Loop, sign: int = 1) -> None:
+        probe_count, limited_count = sign * loop.probe_count, sign * _count_limited_probes(loop)
+        for resource in loop.resources:
+            self._member_counts[resource] += sign
+            self._sender_counts[resource] += sign * bool(loop.parameters)
+            self._limited_probe_counts[resource] += limited_count
+            self._probe_counts[resource] += probe_count
+        for channel in loop.channels:
+            for resource in loop.get_channel_resources(channel):
+                self._channel_counts[resource] += sign
+                self._own_test_counts[resource] += probe_count
+
+    def check_limits(self, receivers: Sequence[Loop], loop_count: int) -> None:
+        raise_problems(self._find_member_problems())
+        raise_problems(problem for loop in receivers for problem in self._find_receiver_problems(loop))
+        raise_problems(self._find_test_count_problems(loop_count))
+
+    def _find_member_problems(self) -> Iterator[str]:
+        for resource, count in self._member_counts.items():
+            if count > MAX_RESOURCE_MEMBERS:
+                name = format_value(resource)
+                yield f"resource {name} has {count:,} loops: the limit is {MAX_RESOURCE_MEMBERS:,}"
+        pair_count = sum(count * (count - 1) for count in self._member_counts.values())
+        if pair_count > MAX_PAIRS:
+            yield f"the resources have {pair_count:,} ordered pairs of loops: the limit is {MAX_PAIRS:,}"
+
+    def _find_receiver_problems(self, loop: Loop) -> Iterator[str]:
+        resources = [x for channel in loop.channels for x in loop.get_channel_resources(channel)]
+        sender_count = sum(self._sender_counts[x] - bool(loop.parameters) for x in set(resources))
+        own_count = len(resources) * _count_limited_probes(loop)
+        test_count = sum(self._limited_probe_counts[x] for x in resources) - own_count
         for field, count, limit in (
             ("the number of senders that reach it", sender_count, MAX_SENDERS_PER_RECEIVER),
             (
@@ -107,31 +170,24 @@ def _find_receiver_size_problems(fleet: Fleet) -> Iterator[str]:
             if count > limit:
                 yield f"loop {loop.id!r}: " + _format_violation(field, count, f"the limit is {limit}")
 
-
-def _find_test_count_problems(fleet: Fleet) -> Iterator[str]:
-    probe_counts, channel_counts, test_counts = Counter[str](), Counter[str](), Counter[str]()
-    for loop in fleet.loops:
-        probe_count = loop.probe_count
-        for resource in loop.resources:
-            probe_counts[resource] += probe_count
-        for channel in loop.channels:
-            for resource in loop.get_channel_resources(channel):
-                channel_counts[resource] += 1
-                test_counts[resource] -= probe_count  # A loop's probes do not test its own channels.
-    test_counts.update({x: count * probe_counts[x] for x, count in channel_counts.items()})
-    if test_counts.total() > (limit := max(MAX_FLEET_TESTS, MAX_MEAN_TESTS_PER_LOOP * len(fleet.loops))):
-        [(resource, count)] = test_counts.most_common(1)
-        yield (
-            f"the fleet has {test_counts.total():,} tests of a channel by a probe: the limit is {limit:,}. "
-            f"Resource {format_value(resource)} has the most, {count:,}: declare fewer probes for its loops, "
-            "or list it in the resources of fewer channels"
+    def _find_test_count_problems(self, loop_count: int) -> Iterator[str]:
+        probe_counts, own_counts = self._probe_counts, self._own_test_counts
+        test_counts = Counter(
+            {x: count * probe_counts[x] - own_counts[x] for x, count in self._channel_counts.items()}
         )
+        if test_counts.total() > (limit := max(MAX_FLEET_TESTS, MAX_MEAN_TESTS_PER_LOOP * loop_count)):
+            [(resource, count)] = test_counts.most_common(1)
+            yield (
+                f"the fleet has {test_counts.total():,} tests of a channel by a probe: "
+                f"the limit is {limit:,}. Resource {format_value(resource)} has the most, {count:,}: "
+                "declare fewer probes for its loops, or list it in the resources of fewer channels"
+            )
 
 
-def _find_value_problems(fleet: Fleet) -> Iterator[str]:
-    resource_ids = {resource.id for resource in fleet.resources}
+def _find_value_problems(fleet: Fleet, resource_ids: Set[str], loop_count: int) -> Iterator[str]:
+    """`fleet` may be a part of one that has `resource_ids` and `loop_count`."""
     group_counts = Counter(resource for group in fleet.settings.exclusion_groups for resource in group)
-    for violation in _check_settings(fleet.settings, resource_ids, len(fleet.loops)):
+    for violation in _check_settings(fleet.settings, resource_ids, loop_count):
         yield "settings." + _format_violation(*violation)
     for kind, entries in (("resource", fleet.resources), ("loop", fleet.loops)):
         for identifier in _find_duplicates([entry.id for entry in entries]):

@@ -339,3 +339,6 @@ class FleetUpdate(msgspec.Struct, frozen=True):
     # The version is saved, but a part of it is not in force yet.
     is_pending: bool = False
     pending_changes: tuple[PendingChange, ...] = ()  # Why the first of this request's parts wait.
+    risks: tuple[
+        str, ...
+    ] = ()  # Of a dry run: the changes that permit more than before, or undo a newer one.

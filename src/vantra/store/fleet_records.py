@@ -7,12 +7,17 @@ import msgspec
 from msgspec.structs import replace
 
 from vantra.fleet.compatibility import is_harmless_edit
+from vantra.fleet.edits import compute_configuration_digest
 from vantra.fleet.model import Fleet, Loop
-from vantra.fleet.patch import FleetPatch
+from vantra.fleet.patch import FleetPatch, update_entries
 from vantra.fleet.topology import ProbeChange, Topology, UnitChange
 from vantra.protocol.fleets import MAX_RESTART_COUNT
 from vantra.protocol.verdicts import Verdict
 from vantra.protocol.views import VerdictRow, build_verdict_row
+
+MAX_DIGEST_COUNT = 4  # A file that is stale by more changes of one loop is not recognized.
+# A day of changes in a fleet of 40,000 loops. Their history takes about 5 MB in every process.
+MAX_DEPARTED_LOOP_COUNT = 10_000
 
 
 class FleetRecord(msgspec.Struct, frozen=True):
@@ -24,13 +29,17 @@ class FleetRecord(msgspec.Struct, frozen=True):
     goal_change_versions: dict[str, int] = {}
     unit_changes: dict[str, tuple[UnitChange, ...]] = {}  # By loop id, the oldest first.
     probe_changes: dict[str, tuple[ProbeChange, ...]] = {}  # Likewise.
-    # By loop id, the last fleet version that added or changed it. See `get_loop_version`.
+    # By loop id, the version of the last request that added or changed it, unless that is the first.
     loop_versions: dict[str, int] = {}
     # By resource id, the last fleet version after which the states of its receivers had to be reconciled.
     resource_versions: dict[str, int] = {}
     join_times: dict[str, float] = {}  # By loop id, unless the loop was in the first version.
     # By loop id, the times of the last `MAX_RESTART_COUNT + 1` changes that invalidated any of its verdicts.
     restart_times: dict[str, tuple[float, ...]] = {}
+    # By loop id, the `compute_configuration_digest` of its last earlier configurations.
+    earlier_digests: dict[str, tuple[bytes, ...]] = {}
+    # The removed loops that still have entries above, in the order of their removal.
+    departure_times: dict[str, float] = {}
 
     def get_loop_version(self, loop_id: str) -> int:
         return self.loop_versions.get(loop_id, 1)
@@ -108,7 +117,8 @@ class _RecordBuilder:
         self.patch.resources.update(delta.patch.resources)
         if delta.patch.settings:
             self.patch = replace(self.patch, settings=delta.patch.settings)
-            resources = self._topology.resource_kinds | self.patch.resources
+            old_resources = {resource.id: resource for resource in self._topology.fleet.resources}
+            resources = update_entries(old_resources, self.patch.resources)
             record.resource_versions.update(dict.fromkeys(resources, delta.version))
         for resource_id, resource in delta.patch.resources.items():
             if resource is None:
@@ -120,27 +130,44 @@ class _RecordBuilder:
     def _replace_loop(self, loop_id: str, loop: Loop | None, delta: FleetDelta) -> None:
         record, old = self.record, self._get_loop(loop_id)
         self.patch.loops[loop_id] = loop
-        record.loop_versions[loop_id] = delta.version
+        record.loop_versions[loop_id] = delta.patch.loop_versions.get(loop_id, delta.version)
+        record.departure_times.pop(loop_id, None)
         if not (old and loop and is_harmless_edit(old, loop)):
             resources = (resource for x in (old, loop) if x for resource in x.resources)
             record.resource_versions.update(dict.fromkeys(resources, delta.version))
         if old:
             self._record_channels(old, loop, delta)
+            digests = (*record.earlier_digests.get(loop_id, ()), compute_configuration_digest(old))
+            record.earlier_digests[loop_id] = digests[-MAX_DIGEST_COUNT:]
         else:
             for times in (record.sender_change_times, record.receiver_change_times, record.join_times):
                 times[loop_id] = delta.time
         if loop is None:
-            # Its units and probes stay: it may return with other ones, and its diagnosis is retained.
             self._record_probes(old, delta.time)
-            for values in (
-                record.sender_change_times,
-                record.receiver_change_times,
-                record.goal_change_versions,
-                record.loop_versions,
-                record.join_times,
-                record.restart_times,
+            self._record_departure(loop_id, delta.time)
+
+    def _record_departure(self, loop_id: str, time: float) -> None:
+        """Its units and probes stay: it may return with other ones, and its diagnosis is retained."""
+        record = self.record
+        for values in (
+            record.sender_change_times,
+            record.receiver_change_times,
+            record.goal_change_versions,
+            record.loop_versions,
+            record.join_times,
+            record.restart_times,
+        ):
+            values.pop(loop_id, None)
+        record.departure_times[loop_id] = time
+        if len(record.departure_times) > MAX_DEPARTED_LOOP_COUNT:
+            oldest_id = next(iter(record.departure_times))
+            for history in (
+                record.departure_times,
+                record.earlier_digests,
+                record.unit_changes,
+                record.probe_changes,
             ):
-                values.pop(loop_id, None)
+                history.pop(oldest_id, None)
 
     def _record_probes(self, old: Loop | None, time: float) -> None:
         if old and old.parameters:

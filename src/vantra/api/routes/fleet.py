@@ -6,39 +6,79 @@ from typing import Annotated
 import msgspec
 
 from vantra.api.routing import OPERATORS, READERS, RequestContext, RouteTable, read_body
-from vantra.api.schemas import Input
+from vantra.api.schemas import Identifier, Input
+from vantra.documents.loading import parse_document
+from vantra.fleet.edits import FleetEdit, select_owner_fleet
 from vantra.fleet.loading import MAX_FLEET_BYTES, parse_fleet
 from vantra.fleet.model import Fleet
+from vantra.planning.sweeps.scope import get_loop
 from vantra.protocol.views import FleetUpdate
 
 routes = RouteTable()
 
+_MEDIA_TYPES = ("application/json", "application/yaml")
+Owner = Annotated[str, msgspec.Meta(min_length=1, max_length=256)]
 
-class FleetQuery(Input, frozen=True):
+
+class EditQuery(Input, frozen=True):
     dry_run: bool = False
+
+
+class FleetQuery(EditQuery, frozen=True):
     expected_version: Annotated[int, msgspec.Meta(ge=0)] | None = None
+    owner: Owner | None = None
 
 
 class FleetSelection(Input, frozen=True):
     newest: bool = False
+    owner: Owner | None = None
+
+
+class LoopSelection(Input, frozen=True):
+    id: Identifier
 
 
 @routes.register_route("GET", "/v1/fleet", READERS)
 async def get_fleet(context: RequestContext, query: FleetSelection) -> Fleet:
-    """Get the fleet in force, or with `newest` the fleet that includes all pending changes."""
+    """Get the fleet in force, or with `newest` the fleet that includes all pending changes.
+
+    With `owner`, it has only that owner's loops and their resources.
+    """
     fleets = context.coordinator.fleets
-    return await fleets.load_newest_fleet() if query.newest else (await fleets.load_current()).topology.fleet
+    fleet = (await (fleets.requests.load_newest() if query.newest else fleets.load_current())).topology.fleet
+    return select_owner_fleet(fleet, query.owner) if query.owner else fleet
 
 
-@routes.register_route(
-    "PUT", "/v1/fleet", OPERATORS, request_media_types=("application/json", "application/yaml")
-)
+@routes.register_route("GET", "/v1/fleet/loop", READERS)
+async def get_loop_configuration(context: RequestContext, query: LoopSelection) -> FleetEdit:
+    """Get a loop's newest configuration and its version, as a body for `PATCH /v1/fleet`."""
+    newest = await context.coordinator.fleets.requests.load_newest()
+    loop = get_loop(newest.topology, query.id)
+    return FleetEdit((loop,), expected_versions={loop.id: newest.get_loop_version(loop.id)})
+
+
+@routes.register_route("PUT", "/v1/fleet", OPERATORS, request_media_types=_MEDIA_TYPES)
 async def apply_fleet(context: RequestContext, query: FleetQuery) -> FleetUpdate:
     """Replace the fleet with the JSON or YAML body, and return its difference to the newest saved version.
 
     `dry_run` changes nothing. Its `version`, passed as `expected_version`, applies exactly that difference.
+    With `owner`, only that owner's loops are replaced, and missing resources are added.
     """
-    fleet = await asyncio.to_thread(parse_fleet, await read_body(context.request, MAX_FLEET_BYTES))
-    return await context.coordinator.fleets.apply_fleet(
-        fleet, dry_run=query.dry_run, expected_version=query.expected_version, actor=context.actor
-    )
+    requests, body = context.coordinator.fleets.requests, await read_body(context.request, MAX_FLEET_BYTES)
+    options = query.dry_run, query.expected_version, context.actor
+    if query.owner:
+        fleet = await asyncio.to_thread(parse_document, body, Fleet, "fleet")
+        return await requests.apply_owner_fleet(fleet, query.owner, *options)
+    return await requests.apply_fleet(await asyncio.to_thread(parse_fleet, body), *options)
+
+
+@routes.register_route("PATCH", "/v1/fleet", OPERATORS, request_media_types=_MEDIA_TYPES)
+async def edit_fleet(context: RequestContext, query: EditQuery) -> FleetUpdate:
+    """Add, replace and remove single loops and resources. All of the JSON or YAML body is saved, or nothing.
+
+    It may have `loops`, `removed_loops`, `resources`, `removed_resources` and `expected_versions`. The last
+    has, for each existing loop, its version or a later one of the fleet. A newer change of it gives 409.
+    """
+    body = await read_body(context.request, MAX_FLEET_BYTES)
+    edit = await asyncio.to_thread(parse_document, body, FleetEdit, "change")
+    return await context.coordinator.fleets.requests.edit_fleet(edit, query.dry_run, context.actor)

@@ -49,12 +49,24 @@ class Guardrails(Observable[[Set[str]]]):
         presence.add_listener(self._apply_presence)
 
     def set_topology(self, topology: Topology) -> None:
-        self._topology, self._suspects, self._guarding_loops = topology, {}, {}
-        for loop in topology.loops.values():
-            for resource in list_guarded_resources(loop):
-                self._guarding_loops.setdefault(resource, set()).add(loop.id)
-            self._index_loop(loop)
-        self._notify_listeners(self._guarding_loops.keys())  # A new guardrail binds the running pushes too.
+        old, self._topology, resources = self._topology, topology, set[str]()
+        for loop_id in topology.list_changed_loops(old) if old else topology.loops:
+            if old and (old_loop := old.loops.get(loop_id)):
+                self._remove_loop(old_loop)
+            if loop := topology.loops.get(loop_id):
+                for resource in list_guarded_resources(loop):
+                    self._guarding_loops.setdefault(resource, set()).add(loop_id)
+                    resources.add(resource)
+                self._index_loop(loop)
+        self._notify_listeners(resources)  # A new guardrail binds the running pushes too.
+
+    def _remove_loop(self, loop: Loop) -> None:
+        for resource in loop.resources:
+            self._suspects.get(resource, {}).pop(loop.id, None)
+            if (loop_ids := self._guarding_loops.get(resource)) is not None:
+                loop_ids.discard(loop.id)
+                if not loop_ids:
+                    del self._guarding_loops[resource]
 
     def is_guarded(self, resources: Iterable[str]) -> bool:
         return not self._guarding_loops.keys().isdisjoint(resources)

@@ -34,7 +34,7 @@ from vantra.coordinator.statistics import Statistics
 from vantra.coordinator.tasks import RequestTasks, retry_store_errors
 from vantra.coordinator.timing import CoordinatorTiming
 from vantra.experiment.round_index import RoundIndex
-from vantra.fleet.model import Loop
+from vantra.fleet.model import Loop, Settings
 from vantra.fleet.topology import Topology
 from vantra.protocol import messages
 from vantra.protocol.diagnoses import OPERATION_ROUND_ID
@@ -113,7 +113,8 @@ class Session:
         self._monitor = services.monitors.setdefault(
             hello.loop, GuardrailMonitor(hello.loop, services.presence, services.clock)
         )
-        self._loop: Loop | None = None  # As in the fleet.
+        self._loop: Loop | None = None  # These two are as in the fleet.
+        self._settings: Settings | None = None
         self._monitor_tasks: dict[int, asyncio.Task[None]] = {}  # By round id.
         self._acknowledged_version = 0
         self._stop_state: messages.StopState | None = None  # The last one sent.
@@ -128,7 +129,10 @@ class Session:
 
     def configure(self, loop: Loop, topology: Topology, epoch_id: int) -> None:
         """Send the loop's configuration if it is new. The first call starts the service."""
-        previous, services, self._loop = self.welcome, self._services, loop
+        previous, services = self.welcome, self._services
+        if previous and loop is self._loop and topology.settings is self._settings:
+            return
+        self._loop, self._settings = loop, topology.settings
         # No agent uses the groups, whose ids can exceed the size of a frame.
         loop, settings = (
             _expand_probes(loop),

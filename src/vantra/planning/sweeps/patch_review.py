@@ -4,6 +4,8 @@ from collections import defaultdict
 from collections.abc import Container, Mapping, Sequence
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from vantra.fleet.compatibility import is_harmless_edit, is_loop_restricted, requires_new_rounds
 from vantra.fleet.model import Loop, Resource
 from vantra.fleet.patch import FleetPatch
@@ -31,14 +33,11 @@ class PatchReview(NamedTuple):
 
 def review_patch(topology: Topology, patch: FleetPatch) -> PatchReview:
     kinds, settings = topology.resource_kinds, topology.settings
-    patch = FleetPatch(
-        {x: loop for x, loop in patch.loops.items() if loop != topology.loops.get(x)},
-        {
-            x: new
-            for x, new in patch.resources.items()
-            if new != (Resource(x, kinds[x]) if x in kinds else None)
-        },
-        patch.settings if patch.settings != settings else None,
+    old_resources = {x: Resource(x, kinds[x]) for x in patch.resources if x in kinds}
+    patch = replace(
+        patch.select_loops(x for x, loop in patch.loops.items() if loop != topology.loops.get(x)),
+        resources={x: new for x, new in patch.resources.items() if new != old_resources.get(x)},
+        settings=patch.settings if patch.settings != settings else None,
     )
     reconfigured, restricted, successors = {}, {}, defaultdict[str, set[str]](set)
     for loop_id, loop in patch.loops.items():
@@ -64,17 +63,14 @@ def split_patch(
     """
     if None in waiting_ids:
         return FleetPatch(), patch
-    loops = {x: loop for x, loop in patch.loops.items() if x in waiting_ids}
-    used_ids = {resource for x in loops for resource in topology.loops[x].resources}
-    resources: dict[str, Resource | None] = {
-        x: None for x, resource in patch.resources.items() if resource is None and x in used_ids
-    }
-    ready = FleetPatch(
-        {x: loop for x, loop in patch.loops.items() if x not in loops},
-        {x: resource for x, resource in patch.resources.items() if x not in resources},
-        patch.settings,
+    pending = patch.select_loops(x for x in patch.loops if x in waiting_ids)
+    ready = patch.select_loops(x for x in patch.loops if x not in waiting_ids)
+    used_ids = {resource for x in pending.loops for resource in topology.loops[x].resources}
+    waiting_resources = {x: new for x, new in patch.resources.items() if new is None and x in used_ids}
+    ready_resources = {x: new for x, new in patch.resources.items() if x not in waiting_resources}
+    return replace(ready, resources=ready_resources), replace(
+        pending, resources=waiting_resources, settings=None
     )
-    return ready, FleetPatch(loops, resources)
 
 
 def list_forbidden_experiments(

@@ -1,0 +1,38 @@
+"""One immutable version of the fleet, in memory."""
+
+import functools
+
+from msgspec.structs import replace
+
+from vantra.fleet.sharing import share_equal_values
+from vantra.fleet.topology import Topology
+from vantra.store.fleet_records import FleetDelta, FleetRecord, apply_deltas
+
+
+class FleetVersion:
+    def __init__(self, version: int, record: FleetRecord, topology: Topology | None = None) -> None:
+        """Without the `topology` of `record`, this is CPU-bound."""
+        if topology is None:
+            record = replace(record, fleet=share_equal_values(record.fleet))
+            topology = Topology(record.fleet, record.unit_changes, record.probe_changes)
+        self.version = version
+        self.record = record
+        self.topology = topology
+
+    @functools.cached_property
+    def owners(self) -> frozenset[str]:
+        return frozenset(loop.owner for loop in self.record.fleet.loops)
+
+    def has_same_receiver(self, earlier: "FleetVersion", loop_id: str) -> bool:
+        """Return whether the loop's readings mean the same in this version and in `earlier`."""
+        times, earlier_times = self.record.receiver_change_times, earlier.record.receiver_change_times
+        return loop_id in self.topology.loops and times.get(loop_id) == earlier_times.get(loop_id)
+
+    def has_same_sender(self, earlier: "FleetVersion", loop_id: str) -> bool:
+        times, earlier_times = self.record.sender_change_times, earlier.record.sender_change_times
+        return loop_id in self.topology.loops and times.get(loop_id) == earlier_times.get(loop_id)
+
+    def apply_deltas(self, deltas: list[FleetDelta]) -> "FleetVersion":
+        if not deltas:
+            return self
+        return FleetVersion(deltas[-1].version, *apply_deltas(self.record, self.topology, deltas))
