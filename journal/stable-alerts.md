@@ -35,7 +35,15 @@ What is left is mostly a first estimate above `min_effect` that a later sweep co
 A resolution is now sent once to each Alertmanager, and the delivery is saved with the alert, so a failover does not repeat it.
 Asking Alertmanager which alerts are active would need no state, but fails behind a proxy that accepts only posts.
 
+A restart of Alertmanager then lost a resolution that still waited for its `group_interval`, by default for up to 5 minutes: a real one never notified of it.
+Repeating every resolution for 5 minutes, as Alertmanager expects of its clients, brings back the duplicates with a short `repeat_interval`. So the leader reads the start time from
+`GET /api/v2/status` for 10 minutes after a resolution, and repeats it only to a new process. The firing alerts go first, or the group would count as wholly resolved.
+A new leader does the same for the resolutions of the last 10 minutes. One is still lost if Alertmanager crashes before it has saved the firing notification, or
+if the leader fails while Alertmanager is down for longer than that.
+
 ## Wrong turns
+
+The first version read the status before its posts. A stalled Alertmanager then got no post at all, so an alert that began and ended during the stall was announced late, and fired for 10 minutes.
 
 Two versions of `benchmarks/alert_stability.py` reported no alert at all, even in the first sweep. They recorded verdicts in functions that a
 fleet of that size runs in another process.

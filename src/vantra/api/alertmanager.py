@@ -178,7 +178,6 @@ class AlertPublisher:
                 delivered, resend_time = {}, time.monotonic() + RESEND_SECONDS
             try:
                 destination = _parse_destination(url)
-                await self._repeat_pending_resolutions(session, destination, tracker, pending)
                 groups = tracker.alerts.copy()
                 changed = [
                     alert
@@ -191,6 +190,7 @@ class AlertPublisher:
                 await self._record_unsaved_deliveries(session, destination, tracker, alerts)
                 await self._post_alerts(session, destination, tracker, alerts)
                 pending.record_posts(alerts, time.time())
+                await self._repeat_pending_resolutions(session, destination, tracker, pending)
                 delivered, last_failure = groups, ""
                 if time.monotonic() >= comparison_time:
                     active = await self._load_firing_alerts(session, destination)

@@ -192,7 +192,6 @@ async def start_sweep(
 
 
 def _build_timing(deadline_hours: float | None, measurement_hours: list[str] | None) -> dict[str, object]:
-    """Return only the fields that are set, because nodes of earlier releases reject the others."""
     fields: dict[str, object] = {}
     if deadline_hours is not None:
         if not math.isfinite(deadline_hours):  # JSON would turn it into null.
