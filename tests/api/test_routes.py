@@ -214,4 +214,4 @@ async def test_responses_match_the_openapi_document(server):
 
 def test_manual_lists_exactly_the_routes():
     manual = (Path(__file__).parents[2] / "docs" / "api.md").read_text()
-    assert set(re.findall(r"`(GET|POST|PUT) (/\S+)`", manual)) == {(x.method, x.path) for x in routes}
+    assert set(re.findall(r"`(GET|POST|PUT|PATCH) (/\S+)`", manual)) == {(x.method, x.path) for x in routes}

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from vantra.coordinator.safety.amplitudes import AMPLITUDE_PREFIX, ReducedAmplitude
 from vantra.coordinator.safety.guardrails import has_guardrail
 from vantra.fleet.model import Channel, Fleet, Loop
-from vantra.protocol.sweeps import ConflictError
+from vantra.protocol.sweeps import ConflictError, PairScope
 from vantra.simulation.faults.history import History, StopEpisode
 from vantra.simulation.faults.injection import POLL_SECONDS, ScheduleInjector
 from vantra.simulation.faults.schedule import (
@@ -201,6 +201,11 @@ class SafetyFaults:
         while (await self._deployment.retry_request(lambda node: node.fleets.apply_fleet(fleet))).is_pending:
             await asyncio.sleep(POLL_SECONDS)
 
+    async def _add_loop(self, loop: Loop) -> None:
+        """A sweep measures a loop that joins after its start only on request."""
+        await self._apply_fleet(self._fleet)
+        await self._deployment.retry_request(lambda node: node.sweeps.retest_pairs(PairScope((loop.id,))))
+
     async def _restore_earlier_fleet(self, fault: SafetyFault) -> None:
         """A sender joins after the backup, and is paused in its push. It must precede the first verdict."""
         deployment = self._deployment
@@ -210,7 +215,7 @@ class SafetyFaults:
         )
         await asyncio.sleep(POLL_SECONDS)
         backup = await deployment.take_snapshot()
-        await self._apply_fleet(self._fleet)
+        await self._add_loop(joining)
         while (sender_id := await self._injector.wait_for_trigger(PUSH_TRIGGER)) != joining.id:
             if sender_id is None:
                 return
@@ -226,7 +231,7 @@ class SafetyFaults:
         self._history.faults += [FaultRow(now, now, Kind.RESTORE, node.id) for node in deployment.nodes]
         self._start_grant_checks()
         await asyncio.sleep(fault.fraction * fault.duration_seconds)
-        await self._apply_fleet(self._fleet)
+        await self._add_loop(joining)
         await self._injector.tuner_faults.confirm_restore()
         await pause
 
