@@ -21,6 +21,7 @@ from vantra.simulation.faults.runner import run_schedule
 from vantra.simulation.faults.schedule import (
     FaultSchedule,
     generate_change_schedule,
+    generate_partitioned_schedule,
     generate_readback_schedule,
     generate_safety_schedule,
     generate_schedule,
@@ -44,6 +45,7 @@ def run_seed(
     counts.update(f"changes.{name}" for (row, _), step in changes for name in (row.kind, f"in_{step}"))
     counts.update({f"voids.{reason}": count for reason, count in result.sweep.progress.voids.items()})
     counts.update(leases=len(result.history.grants), map_reads=len(result.history.map_reads))
+    counts.update(concurrent_rounds=result.history.round_overlaps.concurrent_count)
     return result.violations, counts
 
 
@@ -56,11 +58,13 @@ def main() -> int:
     variants.add_argument("--safety", action="store_true", help="Run the safety schedules instead.")
     variants.add_argument("--readback", action="store_true", help="Add slow and failing read-backs.")
     variants.add_argument("--changes", action="store_true", help="Add fleet changes.")
+    variants.add_argument("--partitions", action="store_true", help="Use tiny partitions, with failovers.")
     parser.add_argument("--scripted-detector", action="store_true", help="Faster, and has no error rates.")
     arguments = parser.parse_args()
     generate = generate_readback_schedule if arguments.readback else generate_schedule
     generate = generate_safety_schedule if arguments.safety else generate
     generate = generate_change_schedule if arguments.changes else generate
+    generate = generate_partitioned_schedule if arguments.partitions else generate
     threadpool_limits(1)
     compile_detector()
     compile_planner()

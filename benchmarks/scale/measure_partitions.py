@@ -13,7 +13,7 @@ import math
 import random
 import time
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 
 from vantra.detection.analysis import HoldContext
@@ -23,16 +23,16 @@ from vantra.fleet.topology import Topology
 from vantra.planning.rounds.planner import LoopConstraint, RoundPlanner, RoundRequest, compile_planner
 from vantra.planning.rounds.policies import LagTotals, update_policies
 from vantra.planning.sweeps import graph_cut
+from vantra.planning.sweeps.borders import restrict_constraints, restrict_demands
 from vantra.planning.sweeps.partitions import split_partitions
 from vantra.planning.sweeps.reservations import Reservations, build_reservation
 from vantra.protocol.records import AppliedPulse, Lease, LeaseState, Observation
 from vantra.protocol.rounds import Experiment, RoundPlan
 from vantra.protocol.sweeps import DEFAULT_DEADLINE_SECONDS
+from vantra.protocol.verdicts import ReceiverDemand
 from vantra.simulation.generator import GeneratorOptions, generate_scenario
 from vantra.simulation.scenario import Scenario
 from vantra.simulation.scripted_detector import ScriptedDetector
-
-AWAITED = LoopConstraint(is_available=False, is_awaited=True)
 
 
 class PartitionedSweep:
@@ -81,32 +81,37 @@ class PartitionedSweep:
         yield
         self.cpu_seconds[name].append(time.process_time() - started_at)
 
+    def _select_open_demands(self, loop_ids: Iterable[str]) -> dict[str, ReceiverDemand]:
+        return {x: self._demands[x] for x in loop_ids if self._demands[x].open_count}
+
     def _plan_round(self, partition_id: str) -> RoundPlan | None:
         topology, partition, reservations = self.topology, self.partitions[partition_id], self._reservations
         demands = [self._demands[x] for x in partition.receiver_topology.loops]
         for x, policies in update_policies(demands, False, self._lag_totals).items():
             self._states[x] = apply_lag_policies(topology, self._states[x], policies, False, self.time)
             self._demands[x] = summarize_demand(topology, self._states[x])
-        if not (receivers := [x for x in partition.receiver_topology.loops if self._demands[x].open_count]):
+        if not (own_demands := self._select_open_demands(partition.receiver_topology.loops)):
             self._unfinished_ids.remove(partition_id)
             reservations.set_partitions(self._unfinished_ids)
             return None
         with self._measure_phase("plan"):
-            claim = reservations.claim_locks(
-                partition_id, topology, partition.build_request(receivers, frozenset())
-            )
+            claim = reservations.claim_locks(partition_id, topology, partition.build_request(own_demands))
             assert claim, "the generated fleet has no fleet-wide limit"
             free_loops, remaining_seconds = (
                 partition.list_free_loops(claim),
                 DEFAULT_DEADLINE_SECONDS - self.time,
             )
-            constraints = {x: LoopConstraint(available_at=self._rest_ends.get(x, 0.0)) for x in free_loops}
+            constraints = {
+                x: LoopConstraint(available_at=self._rest_ends.get(x, 0.0)) for x in partition.topology.loops
+            }
             request = RoundRequest(
                 round_id=next(self._round_ids),
                 sweep_id=1,
                 earliest_start=self.time + topology.settings.trial_seconds,
-                demands={x: self._demands[x] for x in free_loops},
-                constraints=dict.fromkeys(partition.topology.loops, AWAITED) | constraints,
+                demands=restrict_demands(
+                    partition.topology, self._select_open_demands(free_loops), free_loops
+                ),
+                constraints=restrict_constraints(constraints, free_loops),
                 remaining_fraction=remaining_seconds / DEFAULT_DEADLINE_SECONDS,
                 remaining_seconds=remaining_seconds,
                 seed=self._rng.getrandbits(63),
@@ -117,7 +122,7 @@ class PartitionedSweep:
             reservation = build_reservation(topology, plan, None)
             reservations.check_reservation(partition_id, topology, reservation)
             reservations.add_reservation(plan.id, reservation)
-            reservations.count_round(partition_id, claim)
+            reservations.count_round(partition_id, not claim.missing_locks)
         else:
             reservations.request_priority(partition_id)
         return plan

@@ -4,11 +4,11 @@ import argparse
 import json
 import time
 from pathlib import Path
+from typing import Any
 from unittest.mock import patch
 
 import msgspec
 
-from vantra.coordinator.fleet_registry import FleetVersion
 from vantra.coordinator.round_feed import ActiveRound
 from vantra.coordinator.sweeps.context import SweepContext
 from vantra.coordinator.sweeps.rounds import SweepRounds
@@ -31,9 +31,9 @@ def main() -> None:
     save_round = SweepRounds.save_round
 
     async def record_plan(
-        rounds: SweepRounds, context: SweepContext, plan: RoundPlan, fleet: FleetVersion
+        rounds: SweepRounds, context: SweepContext, plan: RoundPlan, *arguments: Any
     ) -> ActiveRound:
-        active_round = await save_round(rounds, context, plan, fleet)
+        active_round = await save_round(rounds, context, plan, *arguments)
         with (directory / "plans.jsonl").open("ab") as file:
             file.write(msgspec.json.encode({"plan": plan}) + b"\n")
         return active_round

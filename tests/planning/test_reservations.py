@@ -43,7 +43,7 @@ def run_partitions(needs, topology, seed, border_only_ids=(), end_time=100):
             reservation = Reservation(claim.locks | claim.concurrency_locks, claim.held_quota)
             assert all(reservation.locks.isdisjoint(x.locks) for *_, x in rounds)
             reservations.add_reservation(round_id := next(round_ids), reservation)
-            reservations.count_round(partition_id, claim)
+            reservations.count_round(partition_id, not claim.missing_locks)
             heapq.heappush(rounds, (now + rng.uniform(0.5, 1.5), round_id, partition_id, reservation))
             idle_ids.remove(partition_id)
             if not claim.missing_locks:

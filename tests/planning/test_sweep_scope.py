@@ -5,7 +5,8 @@ from vantra.fleet.difference import build_patch, compute_difference
 from vantra.fleet.model import Channel, Parameter
 from vantra.fleet.topology import Topology
 from vantra.planning.sweeps.changed_pairs import ChangedPairs
-from vantra.planning.sweeps.scope import compute_fleet_digest, split_components
+from vantra.planning.sweeps.partitions import split_partitions
+from vantra.planning.sweeps.scope import compute_fleet_digest
 from vantra.store.fleet_records import FleetDelta, FleetRecord, apply_deltas
 
 LOOPS = [build_loop("a"), build_loop("b"), build_loop("c", "water"), build_loop("d", "spine")]
@@ -21,7 +22,8 @@ LOOPS = [build_loop("a"), build_loop("b"), build_loop("c", "water"), build_loop(
     ],
 )
 def test_components_share_no_constraint(settings, expected):
-    assert ["".join(x.loops) for x in split_components(Topology(build_fleet(LOOPS, **settings)))] == expected
+    partitions = split_partitions(Topology(build_fleet(LOOPS, **settings)), {})
+    assert ["".join(x.topology.loops) for x in partitions.values()] == expected
 
 
 @pytest.mark.parametrize(

@@ -26,6 +26,7 @@ class ActiveRound:
         self.index = index
         self.cancelled_at: float | None = None
         self.cancelled_experiments: dict[str, float] = {}  # As in `RoundHeader`.
+        self.held_quota: int | None = None  # As in `RoundHeader`.
         self.is_futile = False
         self.is_finished = False
         self.is_closed = asyncio.Event()  # Cancelled or finished.
@@ -108,6 +109,7 @@ class RoundFeed(Observable[[ActiveRound]]):
                 active_round = self.rounds[round_id] = ActiveRound(fleet, index, entry.revision)
             active_round.cancelled_at, active_round.is_futile = header.cancelled_at, header.is_futile
             active_round.cancelled_experiments = header.cancelled_experiments
+            active_round.held_quota = header.held_quota
             if not active_round.is_cancelled:
                 active_round.open_guard = Compare(change.key, change.revision)
         if active_round.is_cancelled or active_round.is_finished:

@@ -66,6 +66,10 @@ class SweepPolicy(_Input, frozen=True):
     measurement_hours: tuple[DailyInterval, ...] | msgspec.UnsetType = msgspec.UNSET
     # Of each hold budget. Only the retests and diagnoses that an operator starts may use it.
     incident_reserve_fraction: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.0
+    # A larger fleet is cut into partitions of about this many loops, which are planned separately.
+    partition_loop_count: Annotated[int, msgspec.Meta(ge=1, le=2**31)] | msgspec.UnsetType = msgspec.UNSET
+    # A partition stays larger where more of its pairs would have a loop in another partition.
+    max_cut_fraction: Annotated[float, msgspec.Meta(gt=0, le=1)] | msgspec.UnsetType = msgspec.UNSET
 
 
 class PairScope(_Input, frozen=True):

@@ -30,6 +30,7 @@ class RoundHeader(msgspec.Struct, frozen=True):
     is_futile: bool = False  # It was cancelled because too many loops had left their holds.
     # By experiment id, the time at which a fleet change cancelled it. The rest of the round goes on.
     cancelled_experiments: dict[str, float] = {}
+    held_quota: int | None = None  # How many loops it may hold at once. None for all that the fleet allows.
 
 
 HEADER_CODEC = Codec(RoundHeader)
@@ -102,9 +103,12 @@ class RoundRepository:
         compares: Sequence[Compare] = (),
         last_round_id: int = 0,
         cancelled_experiments: Mapping[str, float] | None = None,
+        held_quota: int | None = None,
     ) -> int | None:
         """Publish `plan`, and set the counter to the larger of its id and `last_round_id`."""
-        header = RoundHeader(fleet_version, cancelled_experiments=dict(cancelled_experiments or {}))
+        header = RoundHeader(
+            fleet_version, cancelled_experiments=dict(cancelled_experiments or {}), held_quota=held_quota
+        )
         operations = [
             Put(get_header_key(plan.id), HEADER_CODEC.encode(header)),
             Put(ROUND_COUNTER_KEY, _COUNTER_CODEC.encode(max(plan.id, last_round_id))),

@@ -1,29 +1,27 @@
-"""One independent part of the fleet."""
+"""One partition of the fleet, with its planner."""
 
 import asyncio
 import copy
 
 from vantra.coordinator.sweeps.work import Planner, SenderPlanner, Workloads
-from vantra.fleet.topology import Topology
 from vantra.planning.rounds.planner import RoundPlanner
 from vantra.planning.sweeps.effort import compute_round_limit
 from vantra.planning.sweeps.ledger import compute_takeover_seconds
+from vantra.planning.sweeps.partitions import Partition
 from vantra.planning.sweeps.projections import ProjectionHistory
 from vantra.planning.sweeps.workload import WorkloadModel
 
 
-def get_component_id(topology: Topology) -> str:
-    """Return an id that stays when loops join and leave."""
-    return min(topology.resource_kinds)
-
-
 class Component:
-    """A sub-fleet and its planner. The constructor is CPU-bound."""
+    """The constructor is CPU-bound."""
 
-    def __init__(self, topology: Topology) -> None:
+    def __init__(self, partition_id: str, partition: Partition) -> None:
+        topology = partition.topology
         loops, settings = topology.loops.values(), topology.settings
-        self.id = get_component_id(topology)
+        self.id = partition_id
+        self.partition = partition
         self.topology = topology
+        self.receiver_topology = partition.receiver_topology  # Of the loops whose pairs it decides.
         self.planner: Planner = RoundPlanner(topology)
         self.workloads: Workloads = WorkloadModel(topology)
         self.projections = ProjectionHistory()

@@ -40,7 +40,7 @@ class ComponentForecaster:
         publisher, topology = self.timing.publisher, self.timing.component.topology
         active_seconds, previous = (
             publisher.compute_active_seconds(),
-            publisher.sum_previous_cost(topology.loops),
+            publisher.sum_previous_cost(self.timing.component.receiver_topology.loops),
         )
         bounds = compute_duration_bounds(workload, effort, active_seconds, topology.settings)
         forecast = forecast_completion(workload, effort, active_seconds, bounds, previous)

@@ -1,31 +1,38 @@
-"""Runs the independent parts of the fleet, and replaces a changed one between its rounds."""
+"""Runs the partitions of the fleet, and replaces a changed one between its rounds."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 
 from vantra.coordinator.fleet_registry import FleetVersion
 from vantra.coordinator.round_feed import ActiveRound
-from vantra.coordinator.sweeps.component import Component, get_component_id
+from vantra.coordinator.sweeps.assignment import AssignmentCache
+from vantra.coordinator.sweeps.component import Component
 from vantra.coordinator.sweeps.component_runner import ComponentRunner
 from vantra.coordinator.sweeps.context import ClusterState, SweepContext
 from vantra.coordinator.sweeps.progress import ProgressPublisher
 from vantra.coordinator.sweeps.work import PairWork
 from vantra.fleet.topology import Topology
 from vantra.planning.sweeps.ledger import RoundUsage
-from vantra.planning.sweeps.scope import split_components
+from vantra.planning.sweeps.partitions import Partition, split_partitions
+from vantra.planning.sweeps.reservations import Reservations
+from vantra.protocol.sweeps import Sweep
 
 Finisher = tuple[ActiveRound, asyncio.Task[RoundUsage]]
 
 
-def _split_fleet(topology: Topology) -> dict[str, Topology]:
-    return {get_component_id(part): part for part in split_components(topology) if part.loops}
+def _split_fleet(
+    topology: Topology, assignment: Mapping[str, int], previous: Mapping[str, Partition]
+) -> dict[str, Partition]:
+    """An unchanged partition stays the same object."""
+    return {
+        x: previous[x] if x in previous and previous[x].has_same_loops(partition) else partition
+        for x, partition in split_partitions(topology, assignment).items()
+    }
 
 
-def _overlap(first: Topology, second: Topology) -> bool:
-    return not (
-        first.loops.keys().isdisjoint(second.loops)
-        and first.resource_kinds.keys().isdisjoint(second.resource_kinds)
-    )
+def _share_receivers(first: Partition, second: Partition) -> bool:
+    return not first.receiver_topology.loops.keys().isdisjoint(second.receiver_topology.loops)
 
 
 class ComponentGroup:
@@ -33,17 +40,19 @@ class ComponentGroup:
 
     def __init__(self, cluster: ClusterState) -> None:
         self._cluster = cluster
+        self._assignments = AssignmentCache(cluster)
         self._fleet: FleetVersion | None = None
-        self._parts: dict[str, Topology] = {}  # Of `_fleet`, by component id.
+        self._assignment: Mapping[str, int] = {}
+        self._parts: dict[str, Partition] = {}  # Of `_fleet` and `_assignment`, by component id.
         self._components: dict[str, Component] = {}
-        self._components_by_loop: dict[str, Component] = {}
+        self._ids_by_loop: dict[str, list[str]] = {}  # Of the components whose topologies have the loop.
         self._runners: dict[str, ComponentRunner] = {}  # Those that are running.
 
     def list_fleet_versions(self) -> list[int]:
         return [runner.fleet.version for runner in self._runners.values()]
 
     def notify_loop(self, loop_id: str) -> None:
-        if component := self._components_by_loop.get(loop_id):
+        for component in filter(None, map(self._components.get, self._ids_by_loop.get(loop_id, ()))):
             component.has_new_conditions.set()
 
     def notify_components(self) -> None:
@@ -55,15 +64,13 @@ class ComponentGroup:
         context: SweepContext,
         work: PairWork,
         publisher: ProgressPublisher,
+        reservations: Reservations,
         create_runner: Callable[[Component, FleetVersion], Awaitable[ComponentRunner]],
         finishers: Sequence[Finisher],
     ) -> None:
         """Return once no component has an open pair. A runner first waits for its rounds in `finishers`."""
-        finishers_by_loop: dict[str, list[Finisher]] = {}
-        for finisher in finishers:
-            for loop_id in finisher[0].index.holds:
-                finishers_by_loop.setdefault(loop_id, []).append(finisher)
         has_changed, unchecked_ids, is_first = asyncio.Event(), set[str](), True
+        finishers_by_id: dict[str, list[Finisher]] = {}
 
         async def run_runner(runner: ComponentRunner, own_finishers: list[Finisher]) -> None:
             if own_finishers:
@@ -73,9 +80,9 @@ class ComponentGroup:
                 await runner.wait_for_changes()
             if not own_finishers or runner.fleet is context.fleet:
                 await runner.run()
-            del self._runners[runner.component.id]
-            if runner.fleet is not context.fleet or work.select_open_demands(runner.component.topology):
-                unchecked_ids.add(runner.component.id)
+            component = self._runners.pop(runner.component.id).component
+            if runner.fleet is not context.fleet or work.select_open_demands(component.receiver_topology):
+                unchecked_ids.add(component.id)
             has_changed.set()
 
         context.add_listener(has_changed.set)
@@ -83,72 +90,94 @@ class ComponentGroup:
             async with asyncio.TaskGroup() as group:
                 while True:
                     has_changed.clear()
-                    if await self._load_fleet(fleet := context.fleet) or is_first:
+                    if await self._load_fleet(context, fleet := context.fleet, publisher.sweep) or is_first:
                         unchecked_ids.update(self._parts)
+                    if is_first:
+                        finishers_by_id = self._group_finishers(finishers)
                     unchecked_ids &= self._parts.keys()
                     outdated = [
-                        x.component.topology for x in self._runners.values() if not self._update_runner(x)
+                        x.component.partition for x in self._runners.values() if not self._update_runner(x)
                     ]
+                    reservations.set_partitions(self._runners.keys() | unchecked_ids)
                     for component_id in sorted(unchecked_ids - self._runners.keys()):
                         part = self._parts[component_id]
-                        if any(_overlap(part, other) for other in outdated):
+                        if any(_share_receivers(part, other) for other in outdated):
                             continue
                         unchecked_ids.remove(component_id)
-                        if is_first or work.select_open_demands(part):
+                        if is_first or work.select_open_demands(part.receiver_topology):
                             runner = await create_runner(await self._load_component(component_id), fleet)
                             self._runners[component_id] = runner
-                            own = {id(x): x for y in part.loops for x in finishers_by_loop.pop(y, ())}
-                            group.create_task(run_runner(runner, list(own.values())))
+                            group.create_task(run_runner(runner, finishers_by_id.pop(component_id, [])))
                         elif progress := publisher.components.get(component_id):
                             progress.clear_forecast()
+                    reservations.set_partitions(self._runners.keys() | unchecked_ids)
                     for component_id in (
                         publisher.components.keys() - self._parts.keys() - self._runners.keys()
                     ):
                         del publisher.components[component_id]
                     is_first = False
-                    if not (self._runners or unchecked_ids or fleet is not context.fleet):
+                    if self._runners or unchecked_ids or fleet is not context.fleet:
+                        await has_changed.wait()
+                    elif reopened_ids := await self._share_lag_policies(work):
+                        unchecked_ids.update(reopened_ids)
+                    else:
                         return
-                    await has_changed.wait()
         finally:
             context.remove_listener(has_changed.set)
             self._runners = {}
 
-    async def _load_fleet(self, fleet: FleetVersion) -> bool:
-        """Return whether `fleet` is new. A part that it leaves unchanged stays the same object."""
-        if self._fleet is fleet:
+    def _group_finishers(self, finishers: Sequence[Finisher]) -> dict[str, list[Finisher]]:
+        """A round belongs to the component with most of its holds. Its reservation keeps the others off."""
+        homes = {x: name for name, part in self._parts.items() for x in part.receiver_topology.loops}
+        groups = defaultdict(list)
+        for finisher in finishers:
+            counts = Counter(homes[x] for x in finisher[0].index.holds if x in homes)
+            for component_id, _ in counts.most_common(1):
+                groups[component_id].append(finisher)
+        return groups
+
+    async def _share_lag_policies(self, work: PairWork) -> list[str]:
+        """Apply the last couplings to the partitions that finished first, and return the reopened ones."""
+        topologies = {x: part.receiver_topology for x, part in self._parts.items() if self._assignment}
+        for topology in topologies.values():
+            await work.update_lag_policies(topology, is_final=False)
+        return [x for x, topology in topologies.items() if work.select_open_demands(topology)]
+
+    async def _load_fleet(self, context: SweepContext, fleet: FleetVersion, sweep: Sweep) -> bool:
+        """Return whether `fleet` or its assignment is new."""
+        assignment = await self._assignments.load_assignment(context, fleet.topology, sweep)
+        if self._fleet is fleet and self._assignment == assignment:
             return False
-        parts = await self._cluster.run_blocking(_split_fleet, fleet.topology)
-        for component_id, part in parts.items():
-            old = self._parts.get(component_id)
-            if old and (old.loops, old.resource_kinds, old.settings) == (
-                part.loops,
-                part.resource_kinds,
-                part.settings,
-            ):
-                parts[component_id] = old
-        self._fleet, self._parts = fleet, parts
+        parts = await self._cluster.run_blocking(_split_fleet, fleet.topology, assignment, self._parts)
+        self._fleet, self._assignment, self._parts = fleet, assignment, parts
         for component in self._components.values():
-            if component.topology is not parts.get(component.id):
+            if component.partition is not parts.get(component.id):
                 component.has_new_conditions.set()
         self._components = {x: y for x, y in self._components.items() if x in parts}
-        self._components_by_loop = {
-            x: y for x, y in self._components_by_loop.items() if x in fleet.topology.loops
-        }
+        self._ids_by_loop = await self._cluster.run_blocking(_index_loops, parts)
         return True
 
     def _update_runner(self, runner: ComponentRunner) -> bool:
         """Return whether the runner's component is a part of the newest fleet."""
-        is_current = runner.component.topology is self._parts.get(runner.component.id)
+        is_current = runner.component.partition is self._parts.get(runner.component.id)
         if is_current and self._fleet:
             runner.fleet = self._fleet
         return is_current
 
     async def _load_component(self, component_id: str) -> Component:
         old, part = self._components.get(component_id), self._parts[component_id]
-        if old and old.topology is part:
+        if old and old.partition is part:
             return old
-        component = self._components[component_id] = await self._cluster.run_blocking(Component, part)
+        component = await self._cluster.run_blocking(Component, component_id, part)
         if old:
             component.projections = old.projections
-        self._components_by_loop |= dict.fromkeys(part.loops, component)
+        self._components[component_id] = component
         return component
+
+
+def _index_loops(parts: Mapping[str, Partition]) -> dict[str, list[str]]:
+    ids_by_loop = defaultdict(list)
+    for component_id, part in parts.items():
+        for loop_id in part.topology.loops:
+            ids_by_loop[loop_id].append(component_id)
+    return ids_by_loop

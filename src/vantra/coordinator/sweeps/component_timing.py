@@ -4,6 +4,8 @@ import math
 from collections.abc import Iterator
 from dataclasses import dataclass
 
+from vantra.coordinator.sweeps.assignment import is_large_fleet
+from vantra.coordinator.sweeps.claims import LeaderReservations
 from vantra.coordinator.sweeps.component import Component
 from vantra.coordinator.sweeps.context import ClusterState, SweepContext
 from vantra.coordinator.sweeps.progress import ProgressPublisher
@@ -88,7 +90,7 @@ class ComponentTiming:
 
     def find_last_hold_end(self) -> float:
         """Return when the component's last hold ends. That is later than now if a loop may still hold."""
-        hold_ends = map(self.ledger.get_last_hold_end, self.component.topology.loops)
+        hold_ends = map(self.ledger.get_last_hold_end, self.component.receiver_topology.loops)
         return max(filter(None, hold_ends), default=-math.inf)
 
     def find_earliest_hold_start(self) -> float:
@@ -97,10 +99,35 @@ class ComponentTiming:
         A loop that has missed a cancellation holds until its planned end, and counts toward
         `max_held_fraction` until then.
         """
-        now, hold_end = self.cluster.service_clock.get_time(), self.find_last_hold_end()
+        now, hold_end = self.cluster.service_clock.get_time(), self.ledger.last_hold_end
         is_limited = hold_end > now and self.component.topology.settings.max_held_fraction < 1
         start = now + self.compute_lead_seconds()
         return max(start, hold_end + self.component.takeover_seconds) if is_limited else start
+
+    def find_planning_time(
+        self, window: tuple[float, float], receiver_count: int, reservations: LeaderReservations
+    ) -> float:
+        """Return when to plan a round in `window` for `receiver_count` loops.
+
+        The idle partitions of a large fleet start at intervals that add up to one round and its rest. They
+        then keep their own pace, so the analyses of one overlap the holds of the others.
+        """
+        topology, rest_seconds = (
+            self.context.fleet.topology,
+            self.component.topology.settings.min_rest_seconds,
+        )
+        time = max(window[0] - self.compute_lead_seconds(), self.cluster.service_clock.get_time())
+        if (
+            is_large_fleet(topology, self.context.control.policy)
+            and self.find_last_hold_end() + rest_seconds < time
+        ):
+            cycle_seconds = self.component.max_hold_seconds + rest_seconds
+            interval_seconds = cycle_seconds * receiver_count / len(topology.loops)
+            latest_time = min(window[1], self.find_deadline()) - cycle_seconds
+            time = max(
+                time, min(reservations.schedule_start(self.component.id, time, interval_seconds), latest_time)
+            )
+        return min(time, self.find_deadline())
 
     def _find_earliest_start(self) -> float:
         """Return when all loops have rested, and a round that is planned now could have reached them."""

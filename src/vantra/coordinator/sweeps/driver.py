@@ -325,7 +325,12 @@ class SweepDriver:
             if sweep.state is SweepState.RUNNING:
                 await wait_for_changes()
                 await self._components.run_components(
-                    context, self._get_work(sweep), publisher, create_runner, finishers
+                    context,
+                    self._get_work(sweep),
+                    publisher,
+                    self._rounds.reservations,
+                    create_runner,
+                    finishers,
                 )
         if sweep.state is SweepState.RUNNING:
             await cluster.service_clock.sleep_until(_find_release_time(context.fleet.topology, ledger))

@@ -11,6 +11,7 @@ from vantra.coordinator.analysis.outcomes import RoundOutcome
 from vantra.coordinator.fleet_registry import FleetVersion
 from vantra.coordinator.round_feed import ActiveRound
 from vantra.coordinator.safety.guardrails import has_guardrail
+from vantra.coordinator.sweeps.claims import LeaderReservations
 from vantra.coordinator.sweeps.context import (
     ClusterState,
     SweepContext,
@@ -31,6 +32,7 @@ from vantra.planning.sweeps.ledger import (
     summarize_loop_usage,
 )
 from vantra.planning.sweeps.patch_review import list_forbidden_experiments
+from vantra.planning.sweeps.reservations import ReservationConflictError, build_reservation
 from vantra.protocol.rounds import RoundPlan
 from vantra.store.interface import Compare
 from vantra.store.rounds import ROUND_COUNTER_KEY
@@ -59,6 +61,7 @@ def _compute_min_report_timeout(settings: Settings, clock_speed: float) -> float
 class SweepRounds:
     def __init__(self, cluster: ClusterState, fence: Compare) -> None:
         self.ledger = SweepLedger(0)
+        self.reservations = LeaderReservations(cluster.run_blocking)
         self.reports = ReportTracker(cluster.store)
         self.amplitudes = cluster.amplitudes.create_mirror()
         self._cluster = cluster
@@ -83,7 +86,7 @@ class SweepRounds:
         await self._feed.wait_for_revision(self.counter_guard.revision)
 
     async def load_ledger(self, sweep_id: int) -> list[ActiveRound]:
-        """Bring `ledger` up to date, and return the rounds that it may lack."""
+        """Bring `ledger` and `reservations` up to date, and return the rounds that it may lack."""
         active_rounds = dict(self._feed.rounds)
         if self.ledger.sweep_id != sweep_id:
             ledger, horizon = (
@@ -100,6 +103,8 @@ class SweepRounds:
             if finished_usage := await self._repository.load_usage(round_id):
                 self.ledger.add_round(finished_usage)
         self._finishing_round_ids = set(active_rounds)
+        self.reservations = LeaderReservations(self._cluster.run_blocking)
+        await self.reservations.reserve_rounds(active_rounds.values(), ())
         return list(active_rounds.values())
 
     async def _replace_usage(self, sweep_id: int, round_id: int) -> RoundUsage:
@@ -118,14 +123,33 @@ class SweepRounds:
         require_commit(await self._repository.finish_round(usage, [self._fence]))
         return usage
 
-    def allocate_round_id(self) -> int:
-        self._last_round_id += 1
+    def allocate_round_id(self, unused_id: int = 0) -> int:
+        """Return the newest id, because the rounds that hold one loop must have increasing ids."""
+        if not 0 < unused_id == self._last_round_id:
+            self._last_round_id += 1
         return self._last_round_id
 
-    async def save_round(self, context: SweepContext, plan: RoundPlan, fleet: FleetVersion) -> ActiveRound:
-        """Save a plan for `fleet`. Its experiments that later fleet changes forbid start as cancelled."""
-        fleets = self._cluster.fleets
+    async def save_round(
+        self,
+        context: SweepContext,
+        plan: RoundPlan,
+        fleet: FleetVersion,
+        partition_id: str,
+        held_quota: int | None,
+    ) -> ActiveRound:
+        """Save a plan for `fleet`, and replace the partition's claim with the round's reservation.
+
+        Its experiments that later fleet changes forbid start as cancelled.
+        """
+        fleets, reservations = self._cluster.fleets, self.reservations
+        reservation = await self._cluster.run_blocking(build_reservation, fleet.topology, plan, held_quota)
         async with self.write_lock:
+            # The feed has every round that was saved before `counter_guard`.
+            await reservations.reserve_rounds(self._feed.rounds.values(), self.ledger.round_ids)
+            try:
+                reservations.check_reservation(partition_id, fleet.topology, reservation)
+            except ReservationConflictError as error:
+                raise StaleStateError(f"round {plan.id} conflicts with another: {error}") from error
             head, head_guard = await fleets.repository.load_head()
             current, planned = (await fleets.resolve_head(head, head_guard)).topology, fleet.topology
             loops = {
@@ -141,9 +165,13 @@ class SweepRounds:
             compares = [*context.compares, self.counter_guard, head_guard]
             times = dict.fromkeys(experiment_ids, self._cluster.service_clock.get_time())
             revision = require_commit(
-                await self._repository.save_round(plan, fleet.version, compares, self._last_round_id, times)
+                await self._repository.save_round(
+                    plan, fleet.version, compares, self._last_round_id, times, held_quota
+                )
             )
             self.counter_guard = Compare(ROUND_COUNTER_KEY, revision)
+            reservations.add_reservation(plan.id, reservation)
+            reservations.release_reservation(partition_id)
             await self._feed.wait_for_revision(revision)
         return require_commit(self._feed.rounds.get(plan.id))
 
@@ -216,6 +244,7 @@ class SweepRounds:
             usage = require_commit(await self._repository.load_usage(plan.id))
         self.ledger.add_round(usage)
         self._finishing_round_ids.discard(plan.id)
+        self.reservations.release_reservation(plan.id)
         return usage
 
     async def _wait_for_outcome(self, active_round: ActiveRound) -> RoundOutcome:

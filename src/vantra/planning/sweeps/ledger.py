@@ -164,6 +164,7 @@ class SweepLedger:
         self.accounts: dict[str, SweepAccount] = {}
         self.round_ids: set[int] = set()
         self.totals = SweepProgress()
+        self.last_hold_end = -math.inf  # Of any loop.
         self.restored_at = -math.inf  # The pulses before this time are unknown.
         self._unavailable_loops: set[str] = set()
         # By loop id, a flat sequence of (end, held seconds, pulse count).
@@ -180,6 +181,7 @@ class SweepLedger:
             if loop_usage.held_seconds or loop_usage.pulse_count:
                 holds = self._holds.get(loop_id) or self._holds.setdefault(loop_id, array("d"))
                 holds.extend((loop_usage.hold_end, loop_usage.held_seconds, loop_usage.pulse_count))
+                self.last_hold_end = max(self.last_hold_end, loop_usage.hold_end)
         if usage.sweep_id != self.sweep_id:
             return
         for loop_id, loop_usage in usage.loops.items():

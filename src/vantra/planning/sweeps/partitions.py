@@ -12,8 +12,10 @@ from msgspec.structs import replace
 
 from vantra.fleet.model import Fleet, Loop, Resource, Settings
 from vantra.fleet.topology import Topology
-from vantra.planning.sweeps.reservations import Claim, LockRequest, list_loop_locks
+from vantra.planning.sweeps.borders import list_requesting_receivers
+from vantra.planning.sweeps.reservations import Claim, LockRequest, compute_push_limit, list_loop_locks
 from vantra.planning.sweeps.scope import list_neighborhood
+from vantra.protocol.verdicts import ReceiverDemand
 
 UNASSIGNED = -1  # The partition number of the resources that the assignment lacks.
 
@@ -60,8 +62,9 @@ def _select_loops(topology: Topology, loop_ids: Collection[str]) -> Topology:
     used = {resource for loop in loops for resource in loop.resources}
     groups = tuple(group for group in topology.settings.exclusion_groups if not used.isdisjoint(group))
     resources = tuple(Resource(x, topology.resource_kinds[x]) for x in sorted(used.union(*groups)))
-    fleet = Fleet(resources, loops, replace(topology.settings, exclusion_groups=groups))
-    return Topology(fleet, topology.unit_changes, topology.probe_changes)
+    push_limit = compute_push_limit(topology.settings)
+    settings = replace(topology.settings, exclusion_groups=groups, max_concurrent_pushes=push_limit)
+    return Topology(Fleet(resources, loops, settings), topology.unit_changes, topology.probe_changes)
 
 
 class Partition:
@@ -81,11 +84,14 @@ class Partition:
         )
         return first == second
 
-    def build_request(
-        self, open_receivers: Collection[str], quarantined_locks: frozenset[str]
-    ) -> LockRequest:
-        needed_loops = list_neighborhood([self.topology], open_receivers)
-        return LockRequest(self._all_locks, self._collect_locks(needed_loops), quarantined_locks)
+    def build_request(self, demands: Mapping[str, ReceiverDemand]) -> LockRequest:
+        """`demands` are those of the partition's own receivers."""
+        needed_locks = self._all_locks
+        if self.is_cut:
+            needed_locks = self._collect_locks(
+                list_neighborhood([self.topology], list_requesting_receivers(demands))
+            )
+        return LockRequest(self._all_locks, needed_locks)
 
     def list_free_loops(self, claim: Claim) -> set[str]:
         """Return the loops that a round may hold under `claim`."""

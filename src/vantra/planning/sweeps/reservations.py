@@ -20,8 +20,10 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from vantra.experiment.demand import compute_held_limit
+from vantra.fleet.model import Settings
 from vantra.fleet.topology import Topology
-from vantra.leasing.rules import format_concurrency_lock, iterate_free_indexes
+from vantra.fleet.validation import MAX_LOOPS
+from vantra.leasing.rules import format_concurrency_lock
 from vantra.protocol.rounds import RoundPlan
 
 # A border idles for half a round whenever it changes sides. See journal/partitions.md.
@@ -46,10 +48,20 @@ class Claim(NamedTuple):
     missing_locks: frozenset[str]  # Of the needed ones.
     held_quota: int | None
     concurrency_locks: frozenset[str]
+    blocked_concurrency_locks: frozenset[str]  # The rest of `max_concurrent_pushes`.
 
 
 class ReservationConflictError(ValueError):
     pass
+
+
+def compute_push_limit(settings: Settings) -> int | None:
+    """Return `max_concurrent_pushes`, as far as any fleet can reach it."""
+    return settings.max_concurrent_pushes and min(settings.max_concurrent_pushes, MAX_LOOPS)
+
+
+def _list_concurrency_locks(settings: Settings) -> list[str]:
+    return [format_concurrency_lock(index) for index in range(compute_push_limit(settings) or 0)]
 
 
 def list_loop_locks(topology: Topology, loop_id: str) -> list[str]:
@@ -123,14 +135,15 @@ class Reservations:
                 is_ahead = own.has_priority and (own.ticket, partition_id) < (other.ticket, other_id)
                 locks -= other.needed_locks - request.needed_locks if is_ahead else other.needed_locks
         claimed = frozenset(locks)
-        return Claim(claimed, request.needed_locks - claimed, quota.held_quota, quota.locks)
+        blocked = frozenset(_list_concurrency_locks(topology.settings)) - quota.locks
+        return Claim(claimed, request.needed_locks - claimed, quota.held_quota, quota.locks, blocked)
 
-    def count_round(self, partition_id: str, claim: Claim) -> None:
-        """Count a round that the partition has planned with `claim`."""
-        if claim.missing_locks:
-            self._partitions[partition_id].incomplete_round_count += 1
-        else:
+    def count_round(self, partition_id: str, is_complete: bool) -> None:
+        """Count a round that the partition has planned, with or without all of its needed locks."""
+        if is_complete:
             self._end_priority(partition_id)
+        else:
+            self._partitions[partition_id].incomplete_round_count += 1
 
     def request_priority(self, partition_id: str) -> None:
         """Call if the partition can plan nothing without its missing locks."""
@@ -138,10 +151,10 @@ class Reservations:
 
     def withdraw_request(self, partition_id: str) -> None:
         """Call if the partition can plan nothing even with all of its locks."""
-        self.release_reservation(partition_id)
         self._end_priority(partition_id)
         self._set_needed_locks(partition_id, frozenset())
         self._quota_queue.pop(partition_id, None)
+        self.release_reservation(partition_id)
 
     def check_reservation(self, partition_id: str, topology: Topology, reservation: Reservation) -> None:
         """Raise `ReservationConflictError` unless a round of the partition may have `reservation`."""
@@ -152,6 +165,9 @@ class Reservations:
             free_count = compute_held_limit(topology) - self._sum_held_quotas(partition_id)
             if quota > free_count:
                 raise ReservationConflictError(f"held_quota={quota} exceeds the unreserved {free_count}")
+
+    def has_reservation(self, owner: Owner) -> bool:
+        return owner in self._reservations
 
     def add_reservation(self, owner: Owner, reservation: Reservation) -> None:
         self._reservations[owner] = reservation
@@ -201,7 +217,7 @@ class Reservations:
             held_quota = held_limit // partition_count
             if share_count * held_quota > held_limit - self._sum_held_quotas(partition_id):
                 return None
-        usable = list(map(format_concurrency_lock, iterate_free_indexes(settings, quarantined_locks)))
+        usable = [lock for lock in _list_concurrency_locks(settings) if lock not in quarantined_locks]
         free = [lock for lock in usable if lock not in self._owners]
         push_quota = max(len(usable) // partition_count, 1)
         if usable and share_count * push_quota > len(free):

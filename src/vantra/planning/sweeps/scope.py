@@ -1,4 +1,4 @@
-"""Which pairs a retest or a fleet change concerns, and which parts of a fleet are independent."""
+"""Which pairs a retest concerns, and which loops a reviewed plan covers."""
 
 import hashlib
 from collections import defaultdict
@@ -105,43 +105,6 @@ def list_neighborhood(topologies: Collection[Topology], loop_ids: Collection[str
             for resource in resources
         )
     )
-
-
-def split_components(topology: Topology) -> list[Topology]:
-    """Return the sub-fleets that share no resource, exclusion group or fleet-wide limit."""
-    settings = topology.settings
-    if settings.max_held_fraction < 1 or settings.max_concurrent_pushes:
-        return [topology]
-    parents = {resource.id: resource.id for resource in topology.fleet.resources}
-
-    def find_root(resource: str) -> str:
-        while parents[resource] != resource:
-            parents[resource] = parents[parents[resource]]
-            resource = parents[resource]
-        return resource
-
-    for linked in (*(loop.resources for loop in topology.loops.values()), *settings.exclusion_groups):
-        for resource in linked[1:]:
-            parents[find_root(resource)] = find_root(linked[0])
-    loops, resources, groups = defaultdict(list), defaultdict(list), defaultdict(list)
-    for loop in topology.loops.values():
-        loops[find_root(loop.resources[0])].append(loop)
-    if len(loops) == 1:
-        return [topology]
-    for entry in topology.fleet.resources:
-        resources[find_root(entry.id)].append(entry)
-    for group in settings.exclusion_groups:
-        groups[find_root(group[0])].append(group)
-    return [
-        Topology(
-            Fleet(
-                tuple(resources[root]),
-                tuple(members),
-                replace(settings, exclusion_groups=tuple(groups[root])),
-            )
-        )
-        for root, members in loops.items()
-    ]
 
 
 def compute_loop_digest(loop: Loop, settings: Settings) -> bytes:

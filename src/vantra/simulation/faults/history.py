@@ -14,6 +14,7 @@ from vantra.protocol import messages
 from vantra.protocol.records import VoidReason
 from vantra.protocol.rounds import Experiment
 from vantra.protocol.views import VerdictRow
+from vantra.simulation.faults.round_overlaps import RoundOverlaps
 from vantra.simulation.fleet_timeline import FleetTimeline
 from vantra.simulation.run_record import ChangeRow, FaultRow
 from vantra.simulation.virtual.actuator import AppliedWrite
@@ -69,6 +70,7 @@ class History:
         self.fleet_changes: list[tuple[ChangeRow, Loop | None]] = []
         self.change_steps: list[str] = []  # The step of the protocol at which each was requested.
         self.restore_indexes: set[int] = set()  # Of the first map read after each restore.
+        self.round_overlaps = RoundOverlaps()
         self._deployment = deployment
         self._experiments: dict[str, Experiment] = {}
         self._has_new_result = asyncio.Event()

@@ -51,6 +51,7 @@ def check_history(schedule: FaultSchedule, history: History, sweep: Sweep) -> Sc
     violations = [*promises.find_violations(score), *PlantSafetyChecker(promises).find_violations()]
     violations += ChangeChecker(promises).find_violations()
     violations += [Violation(*row) for row in history.safety_violations]
+    violations += [Violation("rounds_share_resource", x) for x in history.round_overlaps.conflicts]
     if sweep.state is not SweepState.COMPLETED:
         violations.append(Violation("unfinished_sweep", str(sweep.progress)))
     elif history.has_timed_out:
@@ -60,6 +61,8 @@ def check_history(schedule: FaultSchedule, history: History, sweep: Sweep) -> Sc
 
 async def _run_sweep(schedule: FaultSchedule, deployment: Deployment, history: History) -> Sweep:
     await deployment.start_hosts()
+    if schedule.partition_loop_count:
+        await deployment.force_partitions(schedule.partition_loop_count)
     injector = ScheduleInjector(deployment, history, schedule.seed)
     changes = ChangeFaults(deployment, history, injector, schedule.seed)
     if schedule.change_faults:
@@ -93,6 +96,7 @@ async def _run_sweep(schedule: FaultSchedule, deployment: Deployment, history: H
 
     async with asyncio.TaskGroup() as group:
         reader = group.create_task(history.read_maps(random.Random(f"{schedule.seed}/reader")))
+        round_checker = group.create_task(history.round_overlaps.follow_rounds(deployment.store))
         sweep = await run_with_faults(deployment.start_sweep(), schedule.faults, 0.0)
         if schedule.diagnosis_faults and sweep.state is SweepState.COMPLETED:
             verdicts = await deployment.retry_request(export_verdicts)
@@ -100,6 +104,7 @@ async def _run_sweep(schedule: FaultSchedule, deployment: Deployment, history: H
                 diagnosis = start_diagnosis(deployment, DiagnosisRequest(senders=senders))
                 sweep = await run_with_faults(diagnosis, schedule.diagnosis_faults, deployment.event_loop.now)
         reader.cancel()
+        round_checker.cancel()
     deployment.plant.expire_pushes(deployment.event_loop.now)
     await history.record_map_read(deployment.retry_request(export_verdicts))
     return sweep

@@ -166,6 +166,7 @@ class FaultSchedule:
     safety_faults: tuple[SafetyFault, ...] = ()
     # The loops that the scenario's `changes` add are spares, which only these add.
     change_faults: tuple[ChangeFault, ...] = ()
+    partition_loop_count: int | None = None  # It forces a cut into partitions of this size.
 
 
 def generate_schedule(seed: int) -> FaultSchedule:
@@ -193,7 +194,38 @@ def generate_readback_schedule(seed: int) -> FaultSchedule:
 
 def generate_change_schedule(seed: int) -> FaultSchedule:
     """Add fleet changes to the sweep of `generate_schedule`. A restore would roll them back."""
-    schedule, rng = generate_schedule(seed), random.Random(f"{seed}/fleet changes")
+    return _add_changes(generate_schedule(seed))
+
+
+def generate_partitioned_schedule(seed: int) -> FaultSchedule:
+    """Cut a larger fleet into tiny partitions, and add leader failures. Some have limits or fleet changes."""
+    schedule, rng = generate_schedule(seed), random.Random(f"{seed}/partitions")
+    scenario = _generate_small_scenario(
+        seed, rng, loop_count_range=(16, 28), resource_multipliers=(15, 25, 35)
+    )
+    settings = scenario.fleet.settings
+    settings = replace(settings, max_concurrent_pushes=rng.choice((None, None, None, 2, 4)))
+    round_seconds = settings.max_hold_seconds + settings.min_rest_seconds
+    failovers = (
+        replace(
+            _generate_fault((Kind.PAUSE, Kind.CRASH, Kind.PARTITION), rng.uniform(0, 6 * round_seconds), rng),
+            target=Target.LEADER,
+            duration_seconds=rng.uniform(150, 600),  # A simulated failover takes 100 s.
+        )
+        for _ in range(rng.randint(2, 4))
+    )
+    schedule = dataclasses.replace(
+        schedule,
+        scenario=dataclasses.replace(scenario, fleet=replace(scenario.fleet, settings=settings)),
+        faults=(*schedule.faults, *failovers),
+        watchdog_loops=(),
+        partition_loop_count=rng.randint(3, 6),
+    )
+    return _add_changes(schedule) if rng.random() < 0.3 else schedule
+
+
+def _add_changes(schedule: FaultSchedule) -> FaultSchedule:
+    rng = random.Random(f"{schedule.seed}/fleet changes")
     settings = schedule.scenario.fleet.settings
     round_seconds = settings.max_hold_seconds + settings.min_rest_seconds
     changes: list[ChangeFault] = []
@@ -278,15 +310,20 @@ def _generate_disk_losses(settings: Settings, rng: random.Random) -> tuple[Fault
     )
 
 
-def _generate_small_scenario(seed: int, rng: random.Random) -> Scenario:
+def _generate_small_scenario(
+    seed: int,
+    rng: random.Random,
+    loop_count_range: tuple[int, int] = (4, 9),
+    resource_multipliers: Sequence[int] = (1, 5, 8),
+) -> Scenario:
     def draw_fraction(probability: float, fraction: float, source: random.Random = rng) -> float:
         return fraction if source.random() < probability else 0.0
 
     tuner_rng = random.Random(f"{seed}/tuner options")
     options = GeneratorOptions(
-        loop_count=rng.randint(4, 9),
+        loop_count=rng.randint(*loop_count_range),
         seed=seed,
-        resource_multiplier=rng.choice((1, 5, 8)),
+        resource_multiplier=rng.choice(resource_multipliers),
         coupled_fraction=0.1,
         mixed_channels=rng.random() < 0.3,
         mixed_trial_periods=rng.random() < 0.15,

@@ -119,6 +119,16 @@ class Deployment:
             STARTUP_TIMEOUT_SECONDS + max(map(self.plant.get_trial_offset, self.loops), default=0.0),
         )
 
+    async def force_partitions(self, loop_count: int) -> None:
+        """Cut the fleet into partitions of about `loop_count` loops, whatever their borders cost."""
+
+        async def update_policy(node: Coordinator) -> None:
+            policy = await node.sweeps.get_policy()
+            policy = msgspec.structs.replace(policy, partition_loop_count=loop_count, max_cut_fraction=1.0)
+            await node.sweeps.set_policy(policy, "simulation")
+
+        await self.retry_request(update_policy)
+
     async def _apply_exclusions(self, node: Coordinator) -> None:
         """Exclude the scenario's excluded loops, in place of those of a previous run."""
         policy = await node.sweeps.get_policy()

@@ -83,6 +83,7 @@ def run_simulation(
     batches_reads: bool = True,
     diagnosis: DiagnosisRequest | None = None,
     uses_scripted_detector: bool = False,
+    partition_loop_count: int | None = None,
 ) -> SimulationResult:
     """Map `scenario`, as the next scheduled sweep after `previous` if given. Raises `SimulationError`.
 
@@ -106,6 +107,8 @@ def run_simulation(
         service, tuners = VirtualFleetService(deployment), VirtualTuners(deployment, injector.has_fault)
         operator = ChangeOperator(scenario, service, tuners, deployment.event_loop)
         await deployment.start_cluster()
+        if partition_loop_count:
+            await deployment.force_partitions(partition_loop_count)
         operator_task = deployment.event_loop.root.start_service(operator.run())
         await deployment.start_tuners()
         sweep = await (
