@@ -12,6 +12,7 @@ from tests.agent.harness import (
     PULSE_START,
     SERVICE_OFFSET,
     SETTINGS,
+    get_time,
     sleep_until,
     start_harness,
     use_virtual_time,
@@ -19,7 +20,7 @@ from tests.agent.harness import (
 from vantra.experiment.round_index import RoundIndex
 from vantra.fleet.model import Channel, Fleet, Resource
 from vantra.fleet.topology import Topology
-from vantra.protocol.messages import CancelRound, GuardrailHeartbeat
+from vantra.protocol.messages import Assignment, CancelRound, GuardrailHeartbeat, GuardrailViolation
 from vantra.protocol.rounds import Experiment, Pulse, RoundPlan
 
 RAMP_SECONDS = 80
@@ -63,3 +64,18 @@ async def test_guardrail_is_read_until_the_sender_is_back_at_neutral():
     harness = await start_neighbor(replace(LOOP, channels=(Channel("temperature", max=30),)))
     await sleep_until(2000)
     assert harness.service.list_times(GuardrailHeartbeat)[-1] >= PULSE_END + RAMP_SECONDS
+
+
+@use_virtual_time
+async def test_hung_read_is_reported_in_time_for_the_faster_sender_of_two_concurrent_rounds():
+    async def read():
+        await asyncio.sleep(1000 * (get_time() >= PULSE_START))
+        return {"temperature": 20.0}
+
+    harness = await start_harness(replace(LOOP, channels=(Channel("temperature", max=30),)), read=read)
+    windows = ((PULSE_START + SERVICE_OFFSET, PULSE_END + SERVICE_OFFSET),)
+    for round_id, reaction_seconds in ((2, 2.0), (1, 60.0)):
+        harness.service.send_message(Assignment(round_id, None, (), windows, reaction_seconds))
+    await sleep_until(PULSE_END)
+    last_reading_time = harness.service.list_times(GuardrailHeartbeat)[-1]
+    assert harness.service.list_times(GuardrailViolation)[0] <= last_reading_time + TRIAL_SECONDS + 2.0

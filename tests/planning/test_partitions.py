@@ -134,3 +134,27 @@ def test_partition_knows_every_sender_of_the_loops_that_it_may_hold():
         receivers = partition.receiver_topology.loop_ids
         for loop_id in {*receivers, *(x for receiver in receivers for x in topology.list_senders(receiver))}:
             assert partition.topology.list_senders(loop_id) == topology.list_senders(loop_id)
+
+
+@pytest.mark.parametrize(
+    "change_fleet",
+    [
+        lambda others, loop: build_topology([*others, loop, replace(loop, id="new")]),
+        lambda others, loop: build_topology(others),
+        lambda others, loop: build_topology([*others, replace(loop, trial_seconds=30.0)]),
+        lambda others, loop: build_topology([*others, loop], min_effect=3.0),
+    ],
+    ids=["join", "leave", "edit", "settings"],
+)
+def test_only_the_partitions_that_know_a_changed_loop_are_built_again(change_fleet):
+    loops = build_halls(8)
+    topology = build_topology(loops)
+    assignment = cut_fleet(topology, 200)
+    old = split_partitions(topology, assignment)
+    for loop in (x for x in loops if x.id.endswith(("-0", "-50"))):
+        changed = change_fleet([x for x in loops if x is not loop], loop)
+        expected = split_partitions(changed, assignment)
+        for name, partition in split_partitions(changed, assignment, old).items():
+            assert partition.topology.fleet == expected[name].topology.fleet
+            is_same = name in old and old[name].topology.fleet == partition.topology.fleet
+            assert (partition is old.get(name)) == is_same

@@ -4,14 +4,19 @@ import math
 import random
 
 import pytest
+from msgspec.structs import replace
 
 from vantra.agent.context import CallKind, Context
 from vantra.agent.limits import LoopConfiguration, OwnerLimits
 from vantra.agent.trial_history import TrialHistory
-from vantra.coordinator.analysis.child import analyze_stored_hold, build_inputs
+from vantra.coordinator.analysis.child import AnalysisChild, analyze_stored_hold, build_inputs
 from vantra.experiment.round_index import RoundIndex
 from vantra.fleet.model import Channel, Loop, Parameter, Settings
+from vantra.planning.rounds.request import LoopConstraint
+from vantra.planning.sweeps.borders import restrict_constraints
+from vantra.simulation.generator import GeneratorOptions, generate_scenario
 from vantra.simulation.ideal_sweep import IdealSweep
+from vantra.simulation.scenario import Scenario
 from vantra.simulation.signal_kinds import SIGNAL_KINDS, build_uniform_scenario
 from vantra.simulation.virtual.agent import LazyTrialHistory
 from vantra.simulation.virtual.analysis_pool import AnalysisPool
@@ -52,6 +57,24 @@ def test_pool_matches_the_detector_for_interleaved_rounds(child_count):
         assert [pool.wait_for_result(job) for job in reversed(jobs)] == expected[::-1]
     finally:
         pool.close()
+
+
+def test_child_needs_only_the_part_of_the_fleet_that_its_round_holds(monkeypatch):
+    monkeypatch.setattr("vantra.coordinator.analysis.child.LARGE_LOOP_COUNT", 0)
+    scenario = generate_scenario(GeneratorOptions(40, 1, resource_multiplier=8))
+    loops = tuple(replace(loop, fenced_actuator=False) for loop in scenario.fleet.loops)
+    sweep = IdealSweep(Scenario(replace(scenario.fleet, loops=loops), scenario.plant), 0)
+    free_loops = {loops[0].id, *sweep.topology.list_senders(loops[0].id)}
+    sweep.constraints = restrict_constraints(
+        dict.fromkeys(sweep.topology.loops, LoopConstraint()), free_loops
+    )
+    batch, child = execute_round(sweep), AnalysisChild(None, may_fork=True)
+    try:
+        assert len(child._select_topology(batch[0][2].round_index).loops) < len(loops)
+        child.send_batch(batch)
+        assert child.receive_results() == [analyze_stored_hold(*arguments) for arguments in batch]
+    finally:
+        child.close()
 
 
 def test_exit_of_a_child_ends_the_simulation():

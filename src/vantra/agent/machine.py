@@ -348,7 +348,12 @@ class AgentMachine:
             return
         # After a change of the loop's resources or guardrails, a repeated assignment has other values.
         self.neighbors.add_round(round_id, assignment.neighbor_pushes, assignment.return_seconds)
-        self._sampler.reaction_seconds = assignment.reaction_seconds or self._sampler.reaction_seconds
+        if seconds := assignment.reaction_seconds:
+            # The rounds of two partitions may push on different resources of this loop at once.
+            has_other_round = any(x != round_id for x in self.neighbors.list_unfinished_rounds())
+            self._sampler.reaction_seconds = (
+                min(seconds, self._sampler.reaction_seconds) if has_other_round else seconds
+            )
         if not is_new:
             return
         if assignment.report_window and self.reports_trials:

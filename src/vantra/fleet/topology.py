@@ -122,9 +122,11 @@ class Topology:
         is_complete = len(old_loops) == len(loops) - sum(x not in old_loops for x in changed_ids)
         return changed_ids if is_complete else changed_ids + [x for x in old_loops if x not in loops]
 
-    def select_neighborhood(self, loop_id: str) -> "Topology":
-        """Return the sub-fleet of the loop and its senders, with the same limit on held loops."""
-        loops = tuple(self.loops[x] for x in (loop_id, *self.list_senders(loop_id)))
+    def select_neighborhood(self, *loop_ids: str) -> "Topology":
+        """Return the sub-fleet of the loops and their senders, with the same limit on held loops."""
+        observed = {resource for x in loop_ids for resource in self.list_observed_resources(x)}
+        selected_ids = set(loop_ids).union(*(self.senders_by_resource[x] for x in observed))
+        loops = tuple(self.loops[x] for x in sorted(selected_ids))
         resources = tuple(
             Resource(x, self.resource_kinds[x]) for x in sorted({r for loop in loops for r in loop.resources})
         )

@@ -21,6 +21,7 @@ from threadpoolctl import threadpool_limits
 
 from vantra.coordinator.analysis.trial_logs import EncodedTrialLogs
 from vantra.coordinator.child_process import bind_to_parent
+from vantra.coordinator.scale import LARGE_LOOP_COUNT
 from vantra.detection.analysis import HoldAnalysis, HoldContext, analyze_hold, compile_detector
 from vantra.experiment.round_index import RoundIndex
 from vantra.fleet.model import Fleet
@@ -122,6 +123,7 @@ class AnalysisChild:
         process_type = multiprocessing.Process if may_fork else multiprocessing.get_context("spawn").Process
         self._connection, child_connection = multiprocessing.Pipe()
         self._keys: WeakKeyDictionary[Topology | RoundIndex, int] = WeakKeyDictionary()
+        self._neighborhoods: WeakKeyDictionary[RoundIndex, Topology] = WeakKeyDictionary()
         self._send_lock, self._receive_lock = asyncio.Lock(), asyncio.Lock()
         self._key_counter = itertools.count()
         self.process = process_type(target=_serve_requests, args=(child_connection, priority), daemon=True)
@@ -153,10 +155,19 @@ class AnalysisChild:
         self.process.kill()
         self.process.join()
 
+    def _select_topology(self, index: RoundIndex) -> Topology:
+        """Each partition's round may have another fleet version, and a copy of each would fill the memory."""
+        loop_count = len(index.topology.loops)
+        if loop_count < LARGE_LOOP_COUNT or not 0 < 2 * len(index.holds) <= loop_count:
+            return index.topology
+        if index not in self._neighborhoods:
+            self._neighborhoods[index] = index.topology.select_neighborhood(*index.holds)
+        return self._neighborhoods[index]
+
     def _encode_batch(self, batch: Sequence[AnalysisArguments], rounds: Sequence[RoundIndex]) -> bytes:
         request, keys = _Request(), self._keys
         for index in (*rounds, *(context.round_index for _, _, context in batch)):
-            topology = index.topology
+            topology = self._select_topology(index)
             if topology not in keys:
                 keys[topology] = next(self._key_counter)
                 request.new_fleets[keys[topology]] = _encode_topology(topology)

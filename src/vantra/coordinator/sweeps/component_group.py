@@ -12,23 +12,12 @@ from vantra.coordinator.sweeps.component_runner import ComponentRunner
 from vantra.coordinator.sweeps.context import ClusterState, SweepContext
 from vantra.coordinator.sweeps.progress import ProgressPublisher
 from vantra.coordinator.sweeps.work import PairWork
-from vantra.fleet.topology import Topology
 from vantra.planning.sweeps.ledger import RoundUsage
 from vantra.planning.sweeps.partitions import Partition, split_partitions
 from vantra.planning.sweeps.reservations import Reservations
 from vantra.protocol.sweeps import Sweep
 
 Finisher = tuple[ActiveRound, asyncio.Task[RoundUsage]]
-
-
-def _split_fleet(
-    topology: Topology, assignment: Mapping[str, int], previous: Mapping[str, Partition]
-) -> dict[str, Partition]:
-    """An unchanged partition stays the same object."""
-    return {
-        x: previous[x] if x in previous and previous[x].has_same_loops(partition) else partition
-        for x, partition in split_partitions(topology, assignment).items()
-    }
 
 
 def _share_receivers(first: Partition, second: Partition) -> bool:
@@ -45,15 +34,18 @@ class ComponentGroup:
         self._assignment: Mapping[str, int] = {}
         self._parts: dict[str, Partition] = {}  # Of `_fleet` and `_assignment`, by component id.
         self._components: dict[str, Component] = {}
-        self._ids_by_loop: dict[str, list[str]] = {}  # Of the components whose topologies have the loop.
+        self._ids_by_resource: dict[str, list[str]] = {}  # Of the components whose topologies have it.
         self._runners: dict[str, ComponentRunner] = {}  # Those that are running.
 
     def list_fleet_versions(self) -> list[int]:
         return [runner.fleet.version for runner in self._runners.values()]
 
     def notify_loop(self, loop_id: str) -> None:
-        for component in filter(None, map(self._components.get, self._ids_by_loop.get(loop_id, ()))):
-            component.has_new_conditions.set()
+        if self._fleet and (loop := self._fleet.topology.loops.get(loop_id)):
+            for component in filter(
+                None, map(self._components.get, self._ids_by_resource[loop.resources[0]])
+            ):
+                component.has_new_conditions.set()
 
     def notify_components(self) -> None:
         for component in self._components.values():
@@ -148,13 +140,16 @@ class ComponentGroup:
         assignment = await self._assignments.load_assignment(context, fleet.topology, sweep)
         if self._fleet is fleet and self._assignment == assignment:
             return False
-        parts = await self._cluster.run_blocking(_split_fleet, fleet.topology, assignment, self._parts)
+        parts = await self._cluster.run_blocking(split_partitions, fleet.topology, assignment, self._parts)
         self._fleet, self._assignment, self._parts = fleet, assignment, parts
         for component in self._components.values():
             if component.partition is not parts.get(component.id):
                 component.has_new_conditions.set()
         self._components = {x: y for x, y in self._components.items() if x in parts}
-        self._ids_by_loop = await self._cluster.run_blocking(_index_loops, parts)
+        self._ids_by_resource = defaultdict(list)
+        for component_id, part in parts.items():
+            for resource in part.topology.resource_kinds:
+                self._ids_by_resource[resource].append(component_id)
         return True
 
     def _update_runner(self, runner: ComponentRunner) -> bool:
@@ -173,11 +168,3 @@ class ComponentGroup:
             component.projections = old.projections
         self._components[component_id] = component
         return component
-
-
-def _index_loops(parts: Mapping[str, Partition]) -> dict[str, list[str]]:
-    ids_by_loop = defaultdict(list)
-    for component_id, part in parts.items():
-        for loop_id in part.topology.loops:
-            ids_by_loop[loop_id].append(component_id)
-    return ids_by_loop

@@ -76,13 +76,23 @@ class Partition:
             # The next ring of loops never holds. It completes the others' lists of senders and guardrails.
             self.topology = _select_loops(fleet_topology, list_neighborhood([fleet_topology], holdable_loops))
         self._holdable_loops = holdable_loops
+        self._holdable_resources = {r for x in holdable_loops for r in fleet_topology.loops[x].resources}
+        self._fleet_settings = fleet_topology.settings
 
-    def has_same_loops(self, other: "Partition") -> bool:
-        first, second = (
-            (x.receiver_topology.loop_ids, x.topology.loops, x.topology.resource_kinds, x.topology.settings)
-            for x in (self, other)
+    def matches_fleet(self, fleet_topology: Topology, receivers: frozenset[str]) -> bool:
+        """Return whether these arguments would yield an equal partition, without building it."""
+        new, old = fleet_topology, self.topology
+        return (
+            new.settings == self._fleet_settings
+            and receivers == self.receiver_topology.loops.keys()
+            and old.loops.items() <= new.loops.items()
+            and old.resource_kinds.items() <= new.resource_kinds.items()
+            and all(
+                new.senders_by_resource[x] == old.senders_by_resource[x]
+                and new.receivers_by_resource[x] == old.receivers_by_resource[x]
+                for x in self._holdable_resources
+            )
         )
-        return first == second
 
     def build_request(self, demands: Mapping[str, ReceiverDemand]) -> LockRequest:
         """`demands` are those of the partition's own receivers."""
@@ -109,7 +119,13 @@ class Partition:
         return frozenset(lock for loop_id in loop_ids for lock in self._locks_by_loop[loop_id])
 
 
-def split_partitions(topology: Topology, assignment: Mapping[str, int]) -> dict[str, Partition]:
-    return {
-        x: Partition(topology, receivers) for x, receivers in group_receivers(topology, assignment).items()
-    }
+def split_partitions(
+    topology: Topology, assignment: Mapping[str, int], previous: Mapping[str, Partition] | None = None
+) -> dict[str, Partition]:
+    """Return the partitions by id. An unchanged one of `previous` stays the same object."""
+    partitions = {}
+    for partition_id, receivers in group_receivers(topology, assignment).items():
+        old = previous and previous.get(partition_id)
+        is_unchanged = old and old.matches_fleet(topology, receivers)
+        partitions[partition_id] = old if old and is_unchanged else Partition(topology, receivers)
+    return partitions
