@@ -8,10 +8,10 @@ from contextlib import ExitStack
 
 import pytest
 
-from tests.live.scenarios import build_scenario
+from tests.live.scenarios import build_changing_scenario
 from vantra.cluster.local import LocalCluster
 from vantra.cluster.process import ManagedProcess, reserve_port
-from vantra.simulation.scenario import save_scenario
+from vantra.simulation.scenario import FleetChange, save_scenario
 from vantra.simulation.scoring import score_directory
 
 COMMAND = (sys.executable, "-m", "vantra")
@@ -20,7 +20,12 @@ SPEED = 30
 
 @pytest.mark.skipif(sys.platform != "linux", reason="needs the loopback address 127.0.0.2")
 async def test_two_load_machines_yield_one_valid_run_record(tmp_path):
-    scenario, scenario_directory = build_scenario(), tmp_path / "scenario"
+    changes = [
+        FleetChange(10, "add", "visitor"),
+        FleetChange(20, "edit", "sender"),
+        FleetChange(120, "remove", "visitor"),
+    ]
+    scenario, scenario_directory = build_changing_scenario(changes), tmp_path / "scenario"
     save_scenario(scenario, scenario_directory)
     async with LocalCluster(tmp_path / "cluster", speed=SPEED, node_count=1) as cluster:
         environment = os.environ | {
@@ -59,6 +64,9 @@ async def test_two_load_machines_yield_one_valid_run_record(tmp_path):
                 )
                 process.start()
                 resources.callback(process.kill)
-            await run_command("load", "sweep", *machines, "--output", tmp_path / "run")
+            sweep = ["load", "sweep", *machines, "--output", tmp_path / "run"]
+            assert "--scenario must name it" in (await run_command(*sweep, expected_exit_code=1)).stderr
+            await run_command(*sweep, "--scenario", scenario_directory)
     score = score_directory(scenario, tmp_path / "run")
     assert (score.violations, score.detections, score.false_detections) == ([], 1, 0)
+    assert score.applied_fleet_changes == 3

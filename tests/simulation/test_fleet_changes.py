@@ -9,7 +9,6 @@ from msgspec.structs import replace
 
 from tests.live.scenarios import GAIN, build_changing_scenario
 from vantra.fleet.difference import compute_difference
-from vantra.protocol.sweeps import ConflictError
 from vantra.protocol.views import FleetUpdate
 from vantra.simulation.change_operator import ChangeOperator
 from vantra.simulation.generator import GeneratorOptions, generate_scenario
@@ -99,16 +98,17 @@ class ScriptedService:
         self.event_loop, self.delay_seconds = event_loop, delay_seconds
         self.lost_version, self.unknown_version = lost_version, unknown_version
 
-    async def apply_fleet(self, fleet, expected_version, dry_run):
-        if expected_version not in (None, len(self.fleets)):
-            raise ConflictError
-        newest = self.fleets[-2 if len(self.fleets) == self.lost_version else -1][1]
-        difference = compute_difference(newest, fleet)
-        if not (dry_run or difference.is_empty):
-            self.fleets.append((self.event_loop.now, fleet))
+    async def edit_fleet(self, edit):
+        old = self.fleets[-1][1]
+        loops = {x.id: x for x in old.loops if x.id not in edit.removed_loops} | {x.id: x for x in edit.loops}
+        fleet = replace(old, loops=tuple(loops.values()))
+        if not (difference := compute_difference(old, fleet)).is_empty:
+            self.fleets.append(
+                (self.event_loop.now, old if len(self.fleets) + 1 == self.lost_version else fleet)
+            )
             if len(self.fleets) == self.unknown_version:
-                raise ConflictError
-        return FleetUpdate(len(self.fleets), difference)
+                return await self.edit_fleet(edit)
+        return FleetUpdate(len(self.fleets), difference, is_pending=self.delay_seconds > 0)
 
     async def fetch_fleet(self):
         return [x for time, x in self.fleets if time <= self.event_loop.now - self.delay_seconds][-1]
@@ -122,9 +122,9 @@ class ScriptedService:
     end_tuner = start_tuner
 
 
-def run_operator(**options):
+def run_operator(changes=CHANGES, **options):
     scenario, event_loop = (
-        build_changing_scenario((*CHANGES, FleetChange(1e4, "edit", "sender"))),
+        build_changing_scenario((*changes, FleetChange(1e4, "edit", "sender"))),
         VirtualEventLoop(),
     )
     service = ScriptedService(scenario.build_initial_fleet(), event_loop, **options)
@@ -148,8 +148,14 @@ def test_the_operator_measures_when_each_change_is_in_force(unknown_version):
     assert [len(fleet.loops) for _, fleet in service.fleets] == [2, 2, 3, 2]
 
 
-def test_a_change_that_the_service_forgets_is_lost_although_the_next_request_repeats_it():
+def test_a_change_that_the_service_acknowledges_and_forgets_is_lost():
     assert run_operator(delay_seconds=0, lost_version=2)[0] == [None, 0, 0]
+    assert run_operator(delay_seconds=0, lost_version=4)[0] == [0, 0, None]
+
+
+def test_a_later_change_of_the_same_loop_does_not_hide_a_lost_one():
+    changes = [FleetChange(time, "edit", "sender") for time in (100, 200)]
+    assert run_operator(changes, delay_seconds=0, lost_version=2)[0] == [None, 0]
 
 
 def test_a_change_that_stays_pending_is_lost():

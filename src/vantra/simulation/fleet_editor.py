@@ -6,9 +6,9 @@ from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from typing import Protocol
 
-from msgspec.structs import replace
-
 from vantra.clock import Clock, sleep_for
+from vantra.fleet.difference import compute_difference, format_difference
+from vantra.fleet.edits import FleetEdit
 from vantra.fleet.model import Fleet, Loop
 from vantra.protocol.sweeps import ConflictError
 from vantra.protocol.views import FleetUpdate
@@ -26,8 +26,8 @@ RELEASE_REASON = "its tuner has ended, and the loop is absent"
 class FleetService(Protocol):
     """The service's interface for operators. Each call retries until a node answers."""
 
-    async def apply_fleet(self, fleet: Fleet, expected_version: int | None, dry_run: bool) -> FleetUpdate:
-        """Raises `ConflictError`, also if an attempt with an unknown outcome has saved `fleet`."""
+    async def edit_fleet(self, edit: FleetEdit) -> FleetUpdate:
+        """Raises `ConflictError`."""
 
     async def fetch_fleet(self) -> Fleet:
         """Return the fleet in force."""
@@ -42,11 +42,11 @@ class FleetEditor:
     def __init__(self, fleet: Fleet, service: FleetService, clock: Clock, start_time: float = 0.0) -> None:
         self.loops = {loop.id: loop for loop in fleet.loops}  # As requested.
         self.removals: dict[str, ChangeRow] = {}  # Of the loops whose tuners have ended.
-        self._fleet = fleet
+        self._saved_loops = dict(self.loops)
         self._service = service
         self._clock = clock
         self._start_time = start_time
-        self._version: int | None = None
+        self._version = 0
         self._unsaved: list[tuple[ChangeRow, Loop | None, asyncio.Event]] = []
         # By loop id, the saved changes that are not in force yet, each with the loop as it requested it.
         self._pending: defaultdict[str, list[tuple[ChangeRow, Loop | None]]] = defaultdict(list)
@@ -64,10 +64,13 @@ class FleetEditor:
                 group.create_task(step)
 
     async def wait_until_applied(self, rows: Sequence[ChangeRow]) -> None:
-        """Return after at most `ACTIVATION_TIMEOUT_SECONDS`."""
+        """Wait for at most `ACTIVATION_TIMEOUT_SECONDS`, and then check that no change has been undone."""
         deadline = self.get_time() + ACTIVATION_TIMEOUT_SECONDS
         while any(row.applied_at is None for row in rows) and self.get_time() < deadline:
             await sleep_for(self._clock, MIN_POLL_SECONDS)
+        if rows:
+            loops = await self._fetch_loops()
+            self._mark_lost(x for x in self._last_saved if loops.get(x) != self._saved_loops.get(x))
 
     def request_loop(self, row: ChangeRow, loop: Loop | None) -> asyncio.Event:
         """Return an event that is set when the service has saved the change."""
@@ -80,32 +83,53 @@ class FleetEditor:
         return is_saved
 
     async def _save_changes(self) -> None:
+        self._version = (await self._service.edit_fleet(FleetEdit())).version
         while await self._has_unsaved.wait():
             self._has_unsaved.clear()
             batch, self._unsaved = self._unsaved, []
-            fleet = replace(self._fleet, loops=tuple(self.loops.values()))
-            changed_ids = await self._save_fleet(fleet)
-            # The whole fleet is sent, which would hide that the service has lost an earlier change.
-            for loop_id in (changed_ids - {row.loop for row, _, _ in batch}) & self._last_saved.keys():
-                self._last_saved[loop_id].is_lost = True
+            loops = {row.loop: loop for row, loop, _ in batch}
+            try:
+                is_in_force = await self._save_loops(loops)
+            except ConflictError:  # No one else changes the fleet, so it is not as the service acknowledged.
+                is_in_force = False
+                self._mark_lost(loops)
             for row, loop, is_saved in batch:
                 row.saved_at, self._last_saved[row.loop] = self.get_time(), row
                 self._pending[row.loop].append((row, loop))
                 is_saved.set()
-            self._has_pending.set()
-
-    async def _save_fleet(self, fleet: Fleet) -> set[str]:
-        """Return the ids of the loops that differed. The expected version fences off earlier attempts."""
-        while True:
-            if self._version is None:
-                self._version = (await self._service.apply_fleet(fleet, None, dry_run=True)).version
-            try:
-                update = await self._service.apply_fleet(fleet, self._version, dry_run=False)
-            except ConflictError:
-                self._version = None
+            if is_in_force:
+                for loop_id, loop in loops.items():
+                    self._mark_applied(loop_id, loop, len(self._pending[loop_id]))
             else:
-                self._version, difference = update.version, update.difference
-                return {*difference.added_loops, *difference.removed_loops, *difference.changed_loops}
+                self._has_pending.set()
+
+    async def _save_loops(self, loops: dict[str, Loop | None]) -> bool:
+        """Return whether the service says that they are in force."""
+        old_loops = tuple(self._saved_loops[x] for x in loops if x in self._saved_loops)
+        edit = FleetEdit(
+            tuple(filter(None, loops.values())),
+            tuple(loop.id for loop in old_loops if loops[loop.id] is None),
+            expected_versions={loop.id: self._version for loop in old_loops},
+        )
+        for loop_id in edit.removed_loops:
+            del self._saved_loops[loop_id]
+        self._saved_loops.update((loop.id, loop) for loop in edit.loops)
+        update = await self._service.edit_fleet(edit)
+        self._version = update.version
+        if update.difference.is_empty:  # An attempt with an unknown outcome has saved the edit.
+            return False
+        # This edit would otherwise hide that the service has lost an earlier one of the same loop.
+        expected = compute_difference(Fleet((), old_loops), Fleet((), edit.loops))
+        if format_difference(update.difference) != format_difference(expected):
+            self._mark_lost(loops)
+        return not update.is_pending
+
+    def _mark_lost(self, loop_ids: Iterable[str]) -> None:
+        for loop_id in self._last_saved.keys() & loop_ids:
+            self._last_saved[loop_id].is_lost = True
+
+    async def _fetch_loops(self) -> dict[str, Loop]:
+        return {loop.id: loop for loop in (await self._service.fetch_fleet()).loops}
 
     async def _poll_fleet(self) -> None:
         while await self._has_pending.wait():
@@ -113,7 +137,7 @@ class FleetEditor:
             saved_at = self.get_time()
             while self._pending and not self._has_pending.is_set():
                 counts = {loop_id: len(changes) for loop_id, changes in self._pending.items()}
-                loops = {loop.id: loop for loop in (await self._service.fetch_fleet()).loops}
+                loops = await self._fetch_loops()
                 for loop_id, count in counts.items():
                     self._mark_applied(loop_id, loops.get(loop_id), count)
                 delay_seconds = max(MIN_POLL_SECONDS, POLL_FRACTION * (self.get_time() - saved_at))
@@ -124,7 +148,7 @@ class FleetEditor:
     def _mark_applied(self, loop_id: str, loop_in_force: Loop | None, saved_count: int) -> None:
         """A change is applied when it, or a later one of the first `saved_count`, is in force."""
         changes = self._pending[loop_id]
-        count = max((i + 1 for i in range(saved_count) if changes[i][1] == loop_in_force), default=0)
+        count = max((i for i, (_, x) in enumerate(changes[:saved_count], 1) if x == loop_in_force), default=0)
         for row, _ in changes[:count]:
             row.applied_at = self.get_time()
         del changes[:count]

@@ -10,6 +10,7 @@ import msgspec
 from vantra.api.client import ApiClient
 from vantra.api.errors import ApiError
 from vantra.clock import Clock, sleep_for
+from vantra.fleet.edits import FleetEdit
 from vantra.fleet.model import Fleet
 from vantra.protocol.sweeps import ConflictError
 from vantra.protocol.views import FleetUpdate
@@ -41,10 +42,9 @@ class LiveFleetService:
     def __init__(self, client: ApiClient) -> None:
         self._client = client
 
-    async def apply_fleet(self, fleet: Fleet, expected_version: int | None, dry_run: bool) -> FleetUpdate:
-        query = {"expected_version": expected_version, "dry_run": dry_run}
+    async def edit_fleet(self, edit: FleetEdit) -> FleetUpdate:
         try:
-            update = await retry_request(lambda: self._client.put("/v1/fleet", fleet, **query))
+            update = await retry_request(lambda: self._client.patch("/v1/fleet", edit))
         except ApiError as error:
             if error.code == "conflict":
                 raise ConflictError(str(error)) from None

@@ -80,11 +80,10 @@ class LiveSweep:
             if any(status.has_changes for status in await self._plants.fetch_statuses()):
                 raise LoadError("the plants' scenario has fleet changes, so --scenario must name it")
             return
-        service = LiveFleetService(self._client)
-        loop_ids = {loop.id for loop in (await service.fetch_fleet()).loops}
+        loop_ids = {loop.id for loop in (await LiveFleetService(self._client).fetch_fleet()).loops}
         if other_ids := loop_ids - {loop.id for loop in self._scenario.fleet.loops}:
             raise LoadError(f"the cluster's fleet has the loop {min(other_ids)!r}, which the scenario lacks")
-        await service.apply_fleet(self._scenario.build_initial_fleet(), None, dry_run=False)
+        await self._client.put("/v1/fleet", self._scenario.build_initial_fleet())
 
     @asynccontextmanager
     async def apply_changes(

@@ -5,6 +5,7 @@ import contextlib
 from collections.abc import Callable
 
 from vantra.coordinator.node import Coordinator
+from vantra.fleet.edits import FleetEdit
 from vantra.fleet.model import Fleet
 from vantra.protocol.sweeps import RETURN_ACTOR, ConflictError, SweepState
 from vantra.protocol.views import FleetUpdate
@@ -29,9 +30,9 @@ class VirtualFleetService:
     def __init__(self, deployment: Deployment) -> None:
         self._deployment = deployment
 
-    async def apply_fleet(self, fleet: Fleet, expected_version: int | None, dry_run: bool) -> FleetUpdate:
+    async def edit_fleet(self, edit: FleetEdit) -> FleetUpdate:
         return await self._deployment.retry_request(
-            lambda node: node.fleets.apply_fleet(fleet, dry_run, expected_version, ACTOR),
+            lambda node: node.fleets.requests.edit_fleet(edit, actor=ACTOR),
             ATTEMPT_TIMEOUT_SECONDS,
         )
 
