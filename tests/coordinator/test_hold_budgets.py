@@ -49,6 +49,8 @@ def test_budget_goes_to_the_couplings_and_then_to_the_oldest_pairs():
             await harness.finish_sweep()
         verdicts = await harness.read_verdicts()
         assert len(verdicts) == 24 * 23
+        pairs = await harness.read_pairs()
+        assert all(pairs[name].decided_at == verdict.decided_at for name, verdict in verdicts.items())
         assert {name for name, x in verdicts.items() if x.coupled} >= harness.coupled_pairs
 
 

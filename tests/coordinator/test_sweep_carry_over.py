@@ -2,11 +2,14 @@
 
 import asyncio
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from tests.coordinator.sweep_harness import DAY, HOUR, SweepHarness, build_loop
+from vantra.experiment.demand import REQUEST_DTYPE, decode_payload
 from vantra.fleet.model import Channel
+from vantra.planning.rounds.planner import RoundPlanner
 from vantra.protocol.sweeps import PairScope
 from vantra.protocol.verdicts import UndecidedReason
 
@@ -81,8 +84,24 @@ def test_evidence_outlasts_the_arrival_of_a_neighbor():
         assert await list_continued_pairs(harness, last_token) == unfinished
 
 
-def test_next_sweep_takes_the_unfinished_pairs_first():
-    harness = SweepHarness([*map(build_loop, "abcdefghijklmnop")], max_hold_seconds=600.0)
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_next_sweep_takes_the_unfinished_pairs_first(seed, monkeypatch):
+    """How many looks a pair needs is random, so a few others may be decided from the same pulses sooner."""
+    harness = SweepHarness([*map(build_loop, "abcdefghijklmnop")], max_hold_seconds=600.0, seed=seed)
+    plan_round, pushing_senders = RoundPlanner.plan_round, []
+
+    def check_round(planner, request):
+        plan, senders = plan_round(planner, request), set()
+        for sender, receiver in ("kc", "pe"):
+            if (demand := request.demands.get(receiver)) and demand.carried_senders:
+                rows = np.frombuffer(decode_payload(demand.payload).requests, REQUEST_DTYPE)
+                senders.update(sender * bool(np.isin(rows["sender"], demand.carried_senders).any()))
+        if plan and senders:
+            pushing_senders.append([x.sender for x in plan.experiments])
+            assert senders.intersection(pushing_senders[-1])
+        return plan
+
+    monkeypatch.setattr(RoundPlanner, "plan_round", check_round)
 
     @harness.run_script
     async def run_test():
@@ -91,12 +110,11 @@ def test_next_sweep_takes_the_unfinished_pairs_first():
         await harness.call_service("sweeps.cancel_sweep")
         await harness.finish_sweep(retest)
         assert (await harness.read_reasons()).keys() == {"kc", "pe"}
-        row_count = len(harness.actuations)
-        await harness.finish_sweep()
-        senders = dict.fromkeys(row.loop for row in harness.actuations[row_count:] if row.mode == "push")
-        assert set(list(senders)[:2]) == {"k", "p"}
-        times = {name: row.decided_at for name, row in (await harness.read_verdicts()).items()}
-        assert max(times.pop("kc"), times.pop("pe")) <= min(times.values())
+        await harness.start_sweep()
+        while not (verdicts := await harness.read_verdicts()).keys() >= {"kc", "pe"}:
+            assert len(verdicts) < 16 * 15 / 10 and harness.event_loop.now < DAY
+            await asyncio.sleep(HOUR / 6)
+        assert set(list(dict.fromkeys(pushing_senders[0]))[:2]) == {"k", "p"}
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="costly_carried_pairs_finish_last")

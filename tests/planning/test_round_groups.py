@@ -59,9 +59,10 @@ def test_train_serves_retests_of_its_probe_unless_their_channel_is_slower():
     assert len({train, other_probe, slower}) == 3
 
 
-def test_no_train_waits_near_the_deadline():
+@pytest.mark.parametrize("fields", [{"remaining_fraction": 0.0}, {"unproductive_round_count": 12}])
+def test_no_train_waits_near_the_deadline_or_behind_endless_retests(fields):
     requests = build_requests([(0, 49, 0, 8), *((0, receiver, 0, 0) for receiver in range(50, 60))])
-    assert select_due_requests(FLEET, build_demand(remaining_fraction=0.0), requests).cell_counts.any()
+    assert select_due_requests(FLEET, build_demand(**fields), requests).cell_counts.any()
 
 
 @pytest.mark.parametrize(
@@ -75,3 +76,10 @@ def test_train_of_an_unscreened_channel_runs_only_late_and_with_few_required_loo
     demand.required_neighbors = group_values(np.full(required_count, 49), np.arange(required_count), 60)
     due_requests = select_due_requests(FLEET, demand, build_requests([(0, 49, 0, 8), (1, 48, 0, 8)]))
     assert due_requests.receivers.tolist() == [49] * is_due + [48]
+
+
+@pytest.mark.parametrize(("resources", "train_count"), [([0, 0], 1), ([0, 1], 2)])
+def test_trains_of_unequal_length_are_shared_if_their_bystanders_are_the_same(resources, train_count):
+    requests = build_requests([(0, 1, 0, 10), (0, 2, 0, 40)])
+    requests = requests._replace(cells=np.array([10.0, 40.0]), resources=np.array(resources))
+    assert len(set(group_requests(FLEET, build_demand(), requests))) == train_count

@@ -1,7 +1,7 @@
 import pytest
 from msgspec.structs import replace
 
-from tests.coordinator.sweep_harness import build_fleet, build_loop
+from tests.coordinator.sweep_harness import DAY, build_fleet, build_loop
 from vantra.fleet.topology import Topology
 from vantra.planning.sweeps.backoff import MAX_BACKOFF_SECONDS
 from vantra.planning.sweeps.ledger import LoopUsage, RoundUsage, SweepLedger
@@ -65,3 +65,20 @@ def test_refusal_of_a_reduced_push_is_final_unless_a_daily_limit_explains_it(max
     status = FleetStatus({"a": 0.0}, amplitudes={"a": 0.5})
     constraints = SweepRules(SweepPolicy(), ledger).compute_constraints(topology, status, 101.0)
     assert any(condition.is_final for condition in constraints.conditions["a"]) == is_final
+
+
+@pytest.mark.parametrize(("renewing_count", "expected_seconds"), [(1, 3600.0), (2, 0.0)])
+def test_loops_wait_together_for_budgets_that_become_free_soon(renewing_count, expected_seconds):
+    loop_ids, now = "abcdefghij", 5 * DAY
+    topology, ledger = Topology(build_fleet([*map(build_loop, loop_ids)])), SweepLedger(2)
+    ledger.add_round(
+        RoundUsage(1, 1, 0.0, loops=dict.fromkeys(loop_ids[:renewing_count], LoopUsage(0.0, 3000.0)))
+    )
+    rules = SweepRules(SweepPolicy(weekly_hold_budget_seconds=3600.0), ledger)
+    status = FleetStatus(dict.fromkeys(loop_ids, 0.0))
+    constraints = rules.compute_constraints(topology, status, now)
+    assert constraints.loops["j"].remaining_hold_seconds == expected_seconds
+    assert constraints.loops["a"].remaining_budget_seconds == 3600.0
+    assert not any(x.has_timeout for conditions in constraints.conditions.values() for x in conditions)
+    incident = rules.release_reserve().compute_constraints(topology, status, now + DAY + 1)
+    assert [incident.loops[x].remaining_hold_seconds for x in "aj"] == [600.0, 3600.0]

@@ -88,11 +88,12 @@ async def list_pairs(
     sweep: SweepOption = None,
     limit: LimitOption = 100,
 ) -> None:
-    """List each candidate pair's status."""
+    """List each candidate pair's status, and the age of its verdict."""
     page = await session.fetch_pages(
         "/v1/pairs", limit, status=status, reason=reason, loop=loop, resource=resource, sweep=sweep
     )
-    session.print_result(page, map_output.print_pair_page)
+    now = (await session.client.get("/v1/status"))["time"]
+    session.print_result(page, lambda _: map_output.print_pair_page(page, now))
 
 
 async def list_suspects(
@@ -110,7 +111,8 @@ async def show_loop(session: Session, loop: str, sweep: SweepOption = None) -> N
     """Show a loop, its couplings in both directions and its pairs without a verdict."""
     result = await session.client.get("/v1/loop", id=loop, sweep=sweep)
     result["couplings"] = await session.client.get("/v1/loop/couplings", id=loop, sweep=sweep)
-    session.print_result(result, map_output.print_loop)
+    now = (await session.client.get("/v1/status"))["time"]
+    session.print_result(result, lambda _: map_output.print_loop(result, now))
 
 
 async def show_resource(session: Session, resource: str, sweep: SweepOption = None) -> None:

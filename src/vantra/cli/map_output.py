@@ -76,8 +76,8 @@ def print_coverage(coverage: Document) -> None:
             print("`vantra suspects` lists those that look coupled.")
 
 
-def print_pair_page(page: Document) -> None:
-    _print_pair_table(page["items"])
+def print_pair_page(page: Document, now: float) -> None:
+    _print_pair_table(page["items"], now)
     print_page_footer(page)
 
 
@@ -136,7 +136,7 @@ def print_pair(pair: Document, now: float) -> None:
         _print_trace(pair["trace"])
 
 
-def print_loop(result: Document) -> None:
+def print_loop(result: Document, now: float) -> None:
     loop = result["loop"]
     print_fields(
         {
@@ -162,7 +162,7 @@ def print_loop(result: Document) -> None:
             print(f"{missing_count} of {len(pairs)} pairs have no current verdict.")
     if undecided := [pair for pair in result["incoming"] + result["outgoing"] if pair["reason"]]:
         print("\nUndecided pairs")
-        _print_pair_table(undecided)
+        _print_pair_table(undecided, now)
 
 
 def print_matrix(matrix: Document) -> None:
@@ -286,9 +286,16 @@ def _print_bounds(title: str, bounds: list[Document]) -> None:
         print_table(("channel", "through", "effect", "lags tested", "releases tested"), rows)
 
 
-def _print_pair_table(pairs: list[Document]) -> None:
-    rows = ((x["sender"], x["receiver"], _format_status(x), x["is_open"], x["reason"]) for x in pairs)
-    print_table(("sender", "receiver", "status", "being measured", "reason"), rows, "No pair matches.")
+def _print_pair_table(pairs: list[Document], now: float) -> None:
+    rows = (
+        (x["sender"], x["receiver"], _format_status(x), x["is_open"], x["reason"], _format_age(x, now))
+        for x in pairs
+    )
+    print_table(("sender", "receiver", "status", "being measured", "reason", "age"), rows, "No pair matches.")
+
+
+def _format_age(pair: Document, now: float) -> str | None:
+    return None if pair["decided_at"] is None else format_duration(now - pair["decided_at"])
 
 
 def _print_trace(trace: Document) -> None:

@@ -47,6 +47,12 @@ async def set_schedule(
     hold_budget_hours: Annotated[
         float | None, typer.Option(help="Limit on each loop's hold time in any 7 days; inf for none.")
     ] = None,
+    incident_reserve_fraction: Annotated[
+        float | None,
+        typer.Option(
+            help="Part of each hold budget that only your retests and diagnoses may use, from 0 to 1."
+        ),
+    ] = None,
     deadline_hours: Annotated[float | None, typer.Option(help="Limit on the duration of a sweep.")] = None,
 ) -> None:
     """Change the given settings and keep the others."""
@@ -68,6 +74,12 @@ async def set_schedule(
         policy["weekly_hold_budget_seconds"] = (
             None if hold_budget_hours == math.inf else hold_budget_hours * 3600
         )
+    if incident_reserve_fraction is not None:
+        if not 0 <= incident_reserve_fraction <= 1:
+            raise CommandError(
+                f"--incident-reserve-fraction must be from 0 to 1, got {incident_reserve_fraction}", 2
+            )
+        policy["incident_reserve_fraction"] = incident_reserve_fraction
     if deadline_hours is not None:
         if not 0 < deadline_hours < math.inf:
             raise CommandError(f"--deadline-hours must be above 0 and finite, got {deadline_hours}", 2)
@@ -162,6 +174,7 @@ def _print_policy(policy: dict[str, Any]) -> None:
             "excluded loops": policy["excluded_loops"],
             "weekly hold budget": "unlimited" if budget is None else f"{budget / 3600:g} h per loop",
             "budgets by loop": {k: f"{v / 3600:g} h" for k, v in policy["loop_hold_budget_seconds"].items()},
+            "incident reserve": f"{100 * policy['incident_reserve_fraction']:g}% of each budget",
         }
     )
 

@@ -25,7 +25,9 @@ def list_pair_priorities(ledger: Ledger, state: ReceiverState) -> tuple[int, ...
             if verdict.sweep_id != state.sweep_id and not verdict.is_withdrawn:
                 priorities[index] = verdict.sweep_id
     for sender, start in evidence.carried_since.items():
-        if evidence.opened_at + DEFAULT_DEADLINE_SECONDS - start >= MAX_EVIDENCE_AGE_SECONDS:
+        # Otherwise the first looks at other unmapped pairs could take every sweep, and none would finish.
+        is_expiring = evidence.opened_at + DEFAULT_DEADLINE_SECONDS - start >= MAX_EVIDENCE_AGE_SECONDS
+        if is_expiring and priorities[indexes[sender]] == UNMAPPED_PRIORITY:
             priorities[indexes[sender]] = EXPIRING_PRIORITY
     priorities[has_response] = SUSPECT_PRIORITY
     priorities = np.where(ledger.is_open, priorities, UNMAPPED_PRIORITY)[: ledger.sender_count]

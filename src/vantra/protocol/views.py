@@ -196,6 +196,7 @@ class PairSummary(msgspec.Struct, frozen=True, gc=False):
     reason: UndecidedReason | None = None
     unheld_loops: tuple[str, ...] = ()  # If coupled: the sender acts directly or through one of them.
     is_outdated: bool = False  # Of the verdict. An archived map has it only for those that it keeps.
+    decided_at: float | None = None  # Likewise. A sweep whose work does not fit renews the oldest first.
 
 
 class PairView(msgspec.Struct, frozen=True):

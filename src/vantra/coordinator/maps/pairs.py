@@ -20,6 +20,7 @@ from vantra.store.pair_codes import DECODED_PAIR_CODES, NOT_MEASURED_CODE
 # A count that takes more reads of the store is cached.
 MAX_UNCACHED_READS = 16
 MAX_COVERAGE_AGE_SECONDS = 60.0
+_CLEARED_STATUSES = (PairStatus.UNCOUPLED, PairStatus.UNCOUPLED_AT_REDUCED_AMPLITUDE)
 
 
 def list_receivers(topology: Topology, selection: PairFilter) -> list[str]:
@@ -56,15 +57,22 @@ async def find_pairs(
 
 
 async def add_verdict_fields(snapshot: MapSnapshot, pairs: Sequence[PairSummary]) -> list[PairSummary]:
-    """Add `unheld_loops` and `is_outdated`. A clearance is read only if one of its loops has ever changed."""
+    """Add `unheld_loops`, `is_outdated` and `decided_at`."""
     record, keys = snapshot.fleet.record, [(pair.sender, pair.receiver) for pair in pairs]
-    clearances = await snapshot.load_clearances([x for x in keys if record.get_change_time(*x) > -math.inf])
+    clearances = await snapshot.load_clearances(
+        [x for x, pair in zip(keys, pairs, strict=True) if pair.status in _CLEARED_STATUSES]
+    )
     view = snapshot.view_couplings()
     verdicts = (
         view.get_row(receiver).get(sender) or clearances.get((sender, receiver)) for sender, receiver in keys
     )
     return [
-        replace(pair, unheld_loops=x.unheld_loops * x.coupled, is_outdated=record.is_verdict_outdated(x))
+        replace(
+            pair,
+            unheld_loops=x.unheld_loops * x.coupled,
+            is_outdated=record.is_verdict_outdated(x),
+            decided_at=x.decided_at,
+        )
         if x
         else pair
         for pair, x in zip(pairs, verdicts, strict=True)

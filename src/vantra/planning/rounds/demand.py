@@ -39,6 +39,8 @@ LATE_FRACTION = 0.75  # Of the time to the deadline; with less left, a sweep sta
 LOCK_DUTY_FRACTION = 0.7  # Of the time, for which a lock can be busy. Rests and references take the rest.
 # With more lateness no train waits, so that the couplings are on the map if time runs out.
 MAX_WAITING_LATENESS = 0.45
+# More rounds without a verdict suggest that endless retests keep the trains waiting, so lateness begins.
+MAX_UNPRODUCTIVE_ROUND_COUNT = 8
 # Carried pairs have no current verdict, so they come first. This last part of the time to the deadline is
 # shared, so that pairs that never finish cannot keep all others from being measured.
 SHARED_DEADLINE_FRACTION = 1 / 4
@@ -178,19 +180,31 @@ class RoundDemand:
             neighbors.setdefault(loop, []).append(self._fleet.loop_ids[sender])
         return {loop: tuple(loop_ids) for loop, loop_ids in neighbors.items()}
 
-    def _compute_lateness(self, request: RoundRequest) -> FloatArray:
-        """A sender is late near the deadline, or while the requests on one of its locks do not fit."""
-        fleet, requests = self._fleet, self.requests
-        keys = 2 * requests.probe_keys + (requests.cell_counts > 0)
-        # Requests for one probe share their pulses. A need of more than a hold is too uncertain to count.
+    def estimate_lock_cells(self, requests: Requests, groups: IntArray, group_count: int) -> FloatArray:
+        """Return the lock time of each of `groups`, whose requests for one probe share their pulses."""
+        keys = 2 * (groups.astype(np.int64) * PROBE_KEY_COUNT + requests.probes) + (requests.cell_counts > 0)
+        # A need of more than a hold is too uncertain to count.
         cells = np.minimum(requests.cells, self.cap_cells[requests.receivers]) + 1
-        cells = reduce_groups(np.maximum, keys, cells, np.zeros(2 * PROBE_KEY_COUNT * len(fleet.loop_ids)))
+        cells = reduce_groups(np.maximum, keys, cells, np.zeros(2 * PROBE_KEY_COUNT * group_count))
+        return np.asarray(cells.reshape(-1, 2 * PROBE_KEY_COUNT).sum(axis=1))
+
+    def sum_lock_loads(self, requests: Requests) -> FloatArray:
+        """Return the time that `requests` need of each lock."""
+        fleet = self._fleet
+        cells = self.estimate_lock_cells(requests, requests.senders, len(fleet.loop_ids))
+        senders, locks = gather_rows(fleet.locks, np.arange(len(cells)))
+        return np.asarray(np.bincount(locks, cells[senders], len(fleet.lock_indexes)), float)
+
+    def _compute_lateness(self, request: RoundRequest) -> FloatArray:
+        """A sender is late near the deadline, while rounds decide nothing, or while a lock is overloaded."""
+        fleet = self._fleet
         senders, locks = gather_rows(fleet.locks, np.arange(len(fleet.loop_ids)))
-        loads = np.bincount(locks, cells.reshape(-1, 2 * PROBE_KEY_COUNT).sum(axis=1)[senders])
-        lateness = np.full(len(fleet.loop_ids), 1 - request.remaining_fraction / LATE_FRACTION)
-        return reduce_groups(np.maximum, senders, loads[locks] / self.remaining_cells - 1, lateness).clip(
-            0, 1
+        excesses = self.sum_lock_loads(self.requests)[locks] / self.remaining_cells - 1
+        lateness = max(
+            1 - request.remaining_fraction / LATE_FRACTION,
+            request.unproductive_round_count / MAX_UNPRODUCTIVE_ROUND_COUNT - 1,
         )
+        return reduce_groups(np.maximum, senders, excesses, np.full(len(fleet.loop_ids), lateness)).clip(0, 1)
 
     def _read_constraints(self, request: RoundRequest) -> None:
         fleet, default = self._fleet, LoopConstraint()

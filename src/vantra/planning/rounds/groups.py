@@ -30,7 +30,9 @@ MAX_POOLED_TRAIN_FRACTION = 2 / 3
 def _defer_washouts(demand: RoundDemand, requests: Requests, retest_limits: FloatArray) -> Requests:
     """A washout shortens all jobs of its sender, so it waits for its trains and for most of its retests."""
     is_train, senders, count = requests.cell_counts > 0, requests.senders, len(retest_limits)
-    may_wait = (requests.washout_cells > 0) & ~is_train & ~requests.is_first & ~requests.is_urgent
+    may_wait = (
+        (requests.washout_cells > 0) & ~is_train & ~requests.is_first & ~demand.mark_urgent_requests(requests)
+    )
     is_deferred = np.bincount(senders, ~may_wait & ~is_train, count) > retest_limits
     is_deferred |= np.bincount(senders, is_train, count) > 0
     is_deferred &= demand.lateness <= MAX_WAITING_LATENESS

@@ -44,6 +44,7 @@ class RoundRequest(msgspec.Struct, frozen=True, kw_only=True):
     hold_slack_seconds: float = 0.0  # Kept free below each cap, for scheduling delays.
     void_fraction: float = 0.0  # Of the experiments of recent rounds, lost to faults.
     hazard_per_second: float = 0.0  # At which faults have recently interrupted running experiments.
+    unproductive_round_count: float = 0.0  # Consecutive rounds that have decided no pair.
     remaining_fraction: float = 1.0  # Of the time from the sweep's start to its deadline.
     remaining_seconds: float = math.inf  # Of that time.
     seed: int = 0

@@ -1,9 +1,10 @@
 """What each loop may do in the next round."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
 import msgspec
+from msgspec.structs import replace
 
 from vantra.fleet.model import Loop
 from vantra.fleet.topology import Topology
@@ -21,6 +22,11 @@ MIN_AMPLITUDE = 1 / 16
 # A loop's neighbors wait this long for it while it is offline, or rests for longer than it must.
 GRACE_TRIALS = 60
 MIN_REPORTED_FAILURE_COUNT = 2
+# The loops with budgets wait while more of them than this will soon regain a longer hold. Otherwise
+# each hold that leaves the week would be spent at once, in a round too small for a train or a shared pulse.
+MAX_RENEWING_FRACTION = 0.1
+# A sweep waits this long for a budget. The last may have started a day later in its week, and lasted for two.
+MAX_RENEWAL_SECONDS = 3 * DAY_SECONDS
 
 _UNAVAILABILITY_DETAILS = {
     UndecidedReason.LOOP_EXCLUDED: "it is in excluded_loops",
@@ -78,16 +84,17 @@ class SweepRules:
         policy: SweepPolicy,
         ledger: SweepLedger,
         limits: Mapping[str, LoopLimit] | None = None,
+        is_for_incident: bool = False,
     ) -> None:
         """`limits` is None without a plan."""
         self._policy = policy
         self._ledger = ledger
         self._limits = limits
+        self._is_for_incident = is_for_incident
 
     def release_reserve(self) -> "SweepRules":
-        """Return the rules for an incident, which may use the whole budget."""
-        policy = msgspec.structs.replace(self._policy, incident_reserve_fraction=0.0)
-        return SweepRules(policy, self._ledger, self._limits)
+        """Return the rules for an incident, which may use the whole budget and waits for no renewal."""
+        return SweepRules(self._policy, self._ledger, self._limits, is_for_incident=True)
 
     def compute_constraints(self, topology: Topology, status: FleetStatus, now: float) -> RoundConstraints:
         """Return what is allowed in a round that starts at `now` or later."""
@@ -96,6 +103,7 @@ class SweepRules:
         result = RoundConstraints({}, frozenset(resource_conditions), {}, [], {})
         rest_seconds, new_account = topology.settings.min_rest_seconds, SweepAccount()
         awaited_until = now + rest_seconds + GRACE_TRIALS * topology.settings.trial_seconds
+        is_renewing: dict[str, bool] = {}  # By available loop with a budget: it can soon hold for longer.
         for loop in topology.loops.values():
             account = self._ledger.accounts.get(loop.id, new_account)
             available_at = status.available_at.get(loop.id, 0.0)
@@ -140,6 +148,10 @@ class SweepRules:
             )
             if conditions:
                 result.conditions[loop.id] = conditions
+            if self._get_weekly_budget(loop.id):
+                is_renewing[loop.id] = remaining_seconds < min(hold_cap, budget_seconds)
+        if not self._is_for_incident and sum(is_renewing.values()) > MAX_RENEWING_FRACTION * len(is_renewing):
+            _wait_for_renewal(result, is_renewing)
         return result
 
     def compute_hold_budgets(self, topology: Topology, now: float, end: float) -> dict[str, float]:
@@ -166,7 +178,9 @@ class SweepRules:
 
     def _compute_usable_budget(self, loop_id: str) -> float | None:
         budget = self._get_weekly_budget(loop_id)
-        return budget and budget * (1 - self._policy.incident_reserve_fraction)
+        if budget is None or self._is_for_incident:
+            return budget
+        return budget * (1 - self._policy.incident_reserve_fraction)
 
     def _list_final_conditions(
         self, loop: Loop, account: SweepAccount, status: FleetStatus
@@ -204,7 +218,7 @@ class SweepRules:
         now: float,
         conditions: list[BlockingCondition],
     ) -> tuple[float, float]:
-        """Return the loop's remaining hold time: now, and with the budget that becomes free within a day.
+        """Return the loop's remaining hold time: now, and with the budget that becomes free soon.
 
         Append a condition if the first shortens a hold.
         """
@@ -216,7 +230,8 @@ class SweepRules:
         if (budget := self._compute_usable_budget(loop.id)) is not None:
             holds = self._ledger.list_holds(loop.id, now - WEEK_SECONDS)
             budget -= sum(seconds for _, seconds, _ in holds)
-            expiring = [seconds for end, seconds, _ in holds if end + WEEK_SECONDS < now + DAY_SECONDS]
+            horizon = now + (DAY_SECONDS if self._is_for_incident else MAX_RENEWAL_SECONDS)
+            expiring = [seconds for end, seconds, _ in holds if end + WEEK_SECONDS < horizon]
             if budget < min(hold_cap, remaining):
                 conditions.append(BlockingCondition(UndecidedReason.HOLD_BUDGET, has_timeout=not expiring))
             remaining, renewed = min(remaining, budget), min(renewed, budget + sum(expiring))
@@ -245,6 +260,14 @@ class SweepRules:
         return max(remaining, 0)
 
 
+def _wait_for_renewal(constraints: RoundConstraints, loop_ids: Iterable[str]) -> None:
+    condition = BlockingCondition(UndecidedReason.HOLD_BUDGET, has_timeout=False)
+    for loop_id in loop_ids:
+        constraints.loops[loop_id] = replace(constraints.loops[loop_id], remaining_hold_seconds=0.0)
+        if condition not in (conditions := constraints.conditions.setdefault(loop_id, [])):
+            conditions.append(condition)
+
+
 def _list_resource_conditions(topology: Topology, status: FleetStatus) -> dict[str, BlockingCondition]:
     """Return, for each resource on which nobody may push, the condition of its loops."""
     offline_loops = [loop for loop in topology.loops.values() if loop.id not in status.available_at]
@@ -255,7 +278,7 @@ def _list_resource_conditions(topology: Topology, status: FleetStatus) -> dict[s
         dict.fromkeys(list_guarded_resources(offline_loops), unmonitored)
         | dict.fromkeys(
             list_guarded_resources(x for x in offline_loops if x.id in status.unavailable_loops),
-            msgspec.structs.replace(unmonitored, is_final=True),
+            replace(unmonitored, is_final=True),
         )
         | dict.fromkeys(status.quarantined_resources, quarantined)
         | dict.fromkeys(status.stopped_resources, stopped)

@@ -1,6 +1,6 @@
 // Pairs with their status, and the reason where a sweep reached no verdict.
 
-import { describePath } from "../descriptions.js";
+import { createAge, describePath } from "../descriptions.js";
 import { formatEnumValue } from "../format.js";
 import { session } from "../session.js";
 import { createBadge, createPairLink, createTable } from "./elements.js";
@@ -24,10 +24,11 @@ export function createPairTable(pairs) {
   const rows = pairs.map((pair) => [
     createPairLink(pair),
     createStatusBadge(pair),
+    pair.decided_at === null ? "" : createAge(pair.decided_at),
     [
       pair.unheld_loops.length > 0 && `Coupled${describePath(pair)}. `,
       pair.reason ? session.reasons[pair.reason].cause : pair.is_open && "Being measured.",
     ],
   ]);
-  return createTable(["Pair", "Status", "Note"], rows);
+  return createTable(["Pair", "Status", "Measured", "Note"], rows);
 }
