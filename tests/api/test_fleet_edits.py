@@ -6,7 +6,7 @@ import json
 
 import pytest
 
-from tests.api.sample_map import FLEET, build_loop
+from tests.api.sample_map import EFFECTS, FLEET, archive_map, build_loop, save_verdicts
 from tests.api.test_commands import run_command  # noqa: F401
 from vantra.api.errors import ApiError
 
@@ -126,3 +126,14 @@ async def test_stale_file_undoes_a_change_only_with_a_confirmation(server, run_c
     error = await run_command("fleet", "apply", "fleet.json", expected_code=1)
     assert "undoes the change of loop b in version 2" in error
     assert (await read_loops(server))["b"]["owner"] == "storage"
+
+
+async def test_history_and_search_follow_a_replaced_loop(server):
+    await save_verdicts(server, EFFECTS)
+    await archive_map(server)
+    successor = build_loop("a-2") | {"replaces": "a", "labels": {"app": "cooling"}}
+    edit = {"loops": [successor], "removed_loops": ["a"], "expected_versions": {"a": 1}}
+    await server.operator.patch("/v1/fleet", edit)
+    (entry,) = (await server.operator.get("/v1/history", sender="a-2", receiver="b"))["items"]
+    assert (entry["pair"]["sender"], entry["pair"]["status"]) == ("a", "coupled")
+    assert [x["id"] for x in (await server.operator.get("/v1/search", query="app=cool"))["loops"]] == ["a-2"]

@@ -195,7 +195,8 @@ def test_loops_join_leave_and_change_during_a_sweep():
         update = await harness.call_service("fleets.apply_fleet", build_fleet([changed, b, d]))
         assert (update.difference.added_loops, update.difference.removed_loops) == (("d",), ("c",))
         sweep = await harness.finish_sweep(sweep)
-        assert (sweep.fleet_version, sweep.progress.pair_count) == (update.version, 2)
+        mapped = await harness.call_service("fleets.load_version", sweep.fleet_version)
+        assert (mapped.topology.fleet, sweep.progress.pair_count) == (build_fleet([changed, b, d]), 2)
         assert set(await harness.read_verdicts()) == {"ab", "ba"}  # The pairs that existed at its start.
         assert (await harness.finish_sweep()).progress.pair_count == 6
         await harness.assert_complete_map()

@@ -76,6 +76,8 @@ CHANGES = {
     "Loop.probes": change_sender("probes", value=[{"load": "high"}], **OUTDATED),
     "Loop.kind": change_sender("kind", value="batch"),
     "Loop.owner": change_sender("owner", value="facilities"),
+    "Loop.labels": change_sender("labels", value={"zone": "a"}),
+    "Loop.replaces": change_sender("replaces", value="earlier"),
     "Loop.fenced_actuator": change_sender("fenced_actuator", value=True, **RISKY),
     "Loop.trial_seconds": Change({(x, "trial_seconds"): 16 for x in RECEIVERS}, **RISKY, **UNBOUNDED),
     "Loop.max_hold_seconds": change_sender("max_hold_seconds", value=2400, **RISKY),

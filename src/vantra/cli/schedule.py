@@ -54,6 +54,9 @@ async def set_schedule(
         ),
     ] = None,
     deadline_hours: Annotated[float | None, typer.Option(help="Limit on the duration of a sweep.")] = None,
+    measure_new_loops: Annotated[
+        bool | None, typer.Option(help="Measure loops that join or move between sweeps, in daily batches.")
+    ] = None,
 ) -> None:
     """Change the given settings and keep the others."""
     from vantra.planning.sweep_calendar import normalize_timezone
@@ -84,6 +87,8 @@ async def set_schedule(
         if not 0 < deadline_hours < math.inf:
             raise CommandError(f"--deadline-hours must be above 0 and finite, got {deadline_hours}", 2)
         policy["deadline_seconds"] = deadline_hours * 3600
+    if measure_new_loops is not None:
+        policy["measure_new_loops"] = measure_new_loops
     if measurement_hours:
         policy["measurement_hours"] = parse_measurement_hours(measurement_hours)
     kept_blackouts = [] if clear_blackouts else policy["blackouts"]
@@ -170,6 +175,7 @@ def _print_policy(policy: dict[str, Any]) -> None:
             "timezone": policy["timezone"],
             "deadline": f"{policy.get('deadline_seconds', DEFAULT_DEADLINE_SECONDS) / 3600:g} h",
             "measurement hours": "; ".join(hours) or "any, varied from sweep to sweep",
+            "new loops": "measured in daily batches" if policy["measure_new_loops"] else "wait for a sweep",
             "blackouts": "; ".join(blackouts),
             "excluded loops": policy["excluded_loops"],
             "weekly hold budget": "unlimited" if budget is None else f"{budget / 3600:g} h per loop",

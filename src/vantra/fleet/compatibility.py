@@ -24,7 +24,7 @@ def _reset_harmless_fields(loop: Loop) -> Loop:
         replace(x, resources=x.resources and tuple(sorted(x.resources)), goal=None, min=None, max=None)
         for x in loop.channels
     )
-    resources = tuple(sorted(loop.resources))
+    loop, resources = loop.remove_inventory_fields(), tuple(sorted(loop.resources))
     return replace(loop, resources=resources, channels=channels, kind="", owner="", max_apply_seconds=None)
 
 

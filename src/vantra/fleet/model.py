@@ -3,6 +3,7 @@
 from typing import Literal
 
 import msgspec
+from msgspec.structs import replace
 
 from vantra.fleet.probes import Level, list_default_probes
 
@@ -81,6 +82,12 @@ class Loop(_Configuration, frozen=True):
     min_dwell_seconds: float = 0.0
     # Counts pulses in any 24 hours.
     max_pushes_per_day: int | None = None
+    labels: dict[str, str] = msgspec.field(default_factory=dict)
+    replaces: str | None = None  # The id of a loop whose couplings it inherits when that one is removed.
+
+    def remove_inventory_fields(self) -> "Loop":
+        """Return the loop without the fields that no experiment uses, and that agents of 0.4.0 reject."""
+        return replace(self, labels={}, replaces=None) if self.labels or self.replaces else self
 
     def get_trial_seconds(self, settings: Settings) -> float:
         return self.trial_seconds or settings.trial_seconds

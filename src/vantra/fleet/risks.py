@@ -12,7 +12,7 @@ from vantra.fleet.model import Fleet, Loop, Parameter, Settings
 
 # They are labels, or determine only what is reported and how much evidence that needs.
 _HARMLESS_FIELDS = frozenset(
-    {"kind", "owner", "goal", "unit", "lag_seconds", "max_lag_seconds"}
+    {"kind", "owner", "labels", "replaces", "goal", "unit", "lag_seconds", "max_lag_seconds"}
     | {"min_effect", "min_effect_absolute", "false_alarm_rate", "detection_probability"}
     | {"max_release_seconds"}
 )

@@ -38,6 +38,7 @@ def share_equal_values(fleet: Fleet) -> Fleet:
             parameters=share(loop.parameters, dict[str, Parameter]),
             kind=share(loop.kind),
             owner=share(loop.owner),
+            labels=share(loop.labels, dict[str, str]),
         )
 
     loops = tuple(map(share_loop, fleet.loops))

@@ -28,6 +28,8 @@ MAX_MEAN_TESTS_PER_LOOP = 1_000
 MAX_CHANNELS_PER_LOOP = 32
 MAX_PARAMETERS_PER_LOOP = 64
 MAX_PROBES_PER_LOOP = 16
+MAX_LABELS_PER_LOOP = 64
+MAX_LABEL_LENGTH = 320  # A key of Kubernetes has up to 317 characters.
 MAX_NAME_LENGTH = 128
 MIN_FALSE_ALARM_RATE = 1e-6
 MAX_DURATION_SECONDS = 7 * 24 * 3600
@@ -248,10 +250,12 @@ def _check_loop(
         ("channels", len(loop.channels), MAX_CHANNELS_PER_LOOP),
         ("parameters", len(loop.parameters), MAX_PARAMETERS_PER_LOOP),
         ("probes", len(loop.probes), MAX_PROBES_PER_LOOP),
+        ("labels", len(loop.labels), MAX_LABELS_PER_LOOP),
     ):
         if count > limit:
             yield f"the number of {field}", count, f"the limit is {limit}"
             return
+    yield from _check_inventory_fields(loop)
     if not loop.resources:
         yield "resources", [], "must name at least 1 resource"
     if not loop.parameters and not loop.channels:
@@ -268,6 +272,20 @@ def _check_loop(
     for channel in loop.channels:
         for field, value, requirement in _check_channel(channel, loop):
             yield f"channels[{format_value(channel.id)}].{field}", value, requirement
+
+
+def _check_inventory_fields(loop: Loop) -> _Violations:
+    for key, value in loop.labels.items():
+        if not (0 < len(key) <= MAX_LABEL_LENGTH and key.isprintable()):
+            yield "a key of labels", key, f"must be 1 to {MAX_LABEL_LENGTH} printable characters"
+        elif len(value) > MAX_LABEL_LENGTH or not value.isprintable():
+            yield (
+                f"labels[{format_value(key)}]",
+                value,
+                f"must be at most {MAX_LABEL_LENGTH} printable characters",
+            )
+    if loop.replaces is not None and (loop.replaces == loop.id or not is_valid_identifier(loop.replaces)):
+        yield "replaces", loop.replaces, "must be the id of another loop"
 
 
 def _check_loop_timing(loop: Loop, settings: Settings) -> _Violations:

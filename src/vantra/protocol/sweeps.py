@@ -17,7 +17,9 @@ Weekday = Literal["monday", "tuesday", "wednesday", "thursday", "friday", "satur
 DEFAULT_DEADLINE_SECONDS = 7 * 24 * 3600.0
 # `Sweep.started_by` of a retest that the service starts for loops that are available again.
 RETURN_ACTOR = "returned loops"
+NEW_LOOPS_ACTOR = "new loops"  # Likewise, for loops that have joined or moved.
 SCHEDULE_ACTOR = "schedule"
+SERVICE_ACTORS = (RETURN_ACTOR, NEW_LOOPS_ACTOR, SCHEDULE_ACTOR)
 
 
 class ConflictError(Exception):
@@ -70,6 +72,7 @@ class SweepPolicy(_Input, frozen=True):
     partition_loop_count: Annotated[int, msgspec.Meta(ge=1, le=2**31)] | msgspec.UnsetType = msgspec.UNSET
     # A partition stays larger where more of its pairs would have a loop in another partition.
     max_cut_fraction: Annotated[float, msgspec.Meta(gt=0, le=1)] | msgspec.UnsetType = msgspec.UNSET
+    measure_new_loops: bool = True  # Between sweeps, in batches.
 
 
 class PairScope(_Input, frozen=True):
@@ -238,11 +241,11 @@ class Sweep(msgspec.Struct, frozen=True):
     @property
     def is_for_incident(self) -> bool:
         """Whether an operator started it as a retest or a diagnosis."""
-        return self.kind == "retest" and self.started_by not in (RETURN_ACTOR, SCHEDULE_ACTOR)
+        return self.kind == "retest" and self.started_by not in SERVICE_ACTORS
 
     @property
     def is_for_returned_loops(self) -> bool:
-        return self.kind == "retest" and self.started_by == RETURN_ACTOR
+        return self.kind == "retest" and self.started_by in (RETURN_ACTOR, NEW_LOOPS_ACTOR)
 
 
 class SweepStatus(msgspec.Struct, frozen=True):

@@ -15,6 +15,7 @@ from vantra.protocol.fleets import MAX_RESTART_COUNT
 from vantra.protocol.verdicts import Verdict
 from vantra.protocol.views import VerdictRow, build_verdict_row
 
+MAX_PREDECESSOR_COUNT = 16
 MAX_DIGEST_COUNT = 4  # A file that is stale by more changes of one loop is not recognized.
 # A day of changes in a fleet of 40,000 loops. Their history takes about 5 MB in every process.
 MAX_DEPARTED_LOOP_COUNT = 10_000
@@ -40,6 +41,12 @@ class FleetRecord(msgspec.Struct, frozen=True):
     earlier_digests: dict[str, tuple[bytes, ...]] = {}
     # The removed loops that still have entries above, in the order of their removal.
     departure_times: dict[str, float] = {}
+    placement_times: dict[
+        str, float
+    ] = {}  # By loop id: when it last joined a resource as sender or receiver.
+    predecessors: dict[
+        str, tuple[str, ...]
+    ] = {}  # By loop id: the loops that it has replaced, the last first.
 
     def get_loop_version(self, loop_id: str) -> int:
         return self.loop_versions.get(loop_id, 1)
@@ -80,6 +87,7 @@ class FleetDelta(msgspec.Struct, frozen=True, omit_defaults=True):
     invalidated_receivers: tuple[str, ...] = ()
     # By loop and channel id, for the remaining loops that lose a channel or its unit.
     noise_units: dict[str, dict[str, float]] = {}
+    successors: dict[str, str] = {}  # By removed loop: the one that replaces it.
 
 
 def apply_deltas(
@@ -92,6 +100,25 @@ def apply_deltas(
     record = builder.record
     topology = topology.apply_patch(builder.patch, record.unit_changes, record.probe_changes)
     return replace(record, fleet=topology.fleet), topology
+
+
+def _list_roles(loop: Loop | None) -> set[tuple[str, str]]:
+    if loop is None:
+        return set()
+    observed = {("receiver", x) for channel in loop.channels for x in loop.get_channel_resources(channel)}
+    return observed | {("sender", x) for x in loop.resources if loop.parameters}
+
+
+def _list_unit_changes(
+    old: Loop, new: Loop | None, time: float, noise_units: dict[str, float]
+) -> list[UnitChange]:
+    units = {channel.id: channel.unit for channel in new.channels} if new else {}
+    added_ids = tuple(sorted(units.keys() - {channel.id for channel in old.channels}))
+    return [
+        UnitChange(x.id, x.unit, time, (x.id,) if x.id in units else added_ids, noise_units.get(x.id))
+        for x in old.channels
+        if units.get(x.id) != x.unit
+    ]
 
 
 class _RecordBuilder:
@@ -112,8 +139,13 @@ class _RecordBuilder:
         for loop_id in dict.fromkeys(delta.invalidated_senders + delta.invalidated_receivers):
             earlier_times = record.restart_times.get(loop_id, ())[-MAX_RESTART_COUNT:]
             record.restart_times[loop_id] = (*earlier_times, delta.time)
+        replaced_loops = [(self._get_loop(x), record.predecessors.get(x, ())) for x in delta.successors]
         for loop_id, loop in delta.patch.loops.items():
             self._replace_loop(loop_id, loop, delta)
+        for old, predecessors in replaced_loops:
+            if old and (new := self._get_loop(delta.successors[old.id])):
+                record.predecessors[new.id] = (old.id, *predecessors)[:MAX_PREDECESSOR_COUNT]
+                self._inherit_history(old, new, delta)
         self.patch.resources.update(delta.patch.resources)
         if delta.patch.settings:
             self.patch = replace(self.patch, settings=delta.patch.settings)
@@ -135,6 +167,8 @@ class _RecordBuilder:
         if not (old and loop and is_harmless_edit(old, loop)):
             resources = (resource for x in (old, loop) if x for resource in x.resources)
             record.resource_versions.update(dict.fromkeys(resources, delta.version))
+        if loop and not _list_roles(loop) <= _list_roles(old):
+            record.placement_times[loop_id] = delta.time
         if old:
             self._record_channels(old, loop, delta)
             digests = (*record.earlier_digests.get(loop_id, ()), compute_configuration_digest(old))
@@ -146,6 +180,21 @@ class _RecordBuilder:
             self._record_probes(old, delta.time)
             self._record_departure(loop_id, delta.time)
 
+    def _inherit_history(self, old: Loop, new: Loop, delta: FleetDelta) -> None:
+        """Inherited verdicts have the probes and units of `old`, as if it had become `new` at its join."""
+        record = self.record
+        record.resource_versions.update(dict.fromkeys(new.resources, delta.version))
+        if (time := record.join_times.get(new.id)) is None:
+            return
+        probes = [replace(x, time=min(x.time, time)) for x in record.probe_changes.get(old.id, ())]
+        units = [x for x in record.unit_changes.get(old.id, ()) if x.time < time]
+        units += _list_unit_changes(old, new, time, {})
+        record.probe_changes[new.id] = (
+            *probes[-MAX_PREDECESSOR_COUNT:],
+            *record.probe_changes.get(new.id, ()),
+        )
+        record.unit_changes[new.id] = (*units, *record.unit_changes.get(new.id, ()))
+
     def _record_departure(self, loop_id: str, time: float) -> None:
         """Its units and probes stay: it may return with other ones, and its diagnosis is retained."""
         record = self.record
@@ -155,6 +204,8 @@ class _RecordBuilder:
             record.goal_change_versions,
             record.loop_versions,
             record.join_times,
+            record.predecessors,
+            record.placement_times,
             record.restart_times,
         ):
             values.pop(loop_id, None)
@@ -175,14 +226,8 @@ class _RecordBuilder:
             changes[old.id] = (*changes.get(old.id, ()), ProbeChange(old.parameters, old.probes, time))
 
     def _record_channels(self, old: Loop, new: Loop | None, delta: FleetDelta) -> None:
-        record, channels = self.record, {x.id: x for x in new.channels} if new else {}
-        added_ids = tuple(sorted(channels.keys() - {x.id for x in old.channels}))
-        for before in old.channels:
-            after = channels.get(before.id)
-            if after and after.goal != before.goal:
-                record.goal_change_versions[old.id] = delta.version
-            if not after or after.unit != before.unit:
-                successors = (before.id,) if after else added_ids
-                noise_unit = delta.noise_units.get(old.id, {}).get(before.id)
-                change = UnitChange(before.id, before.unit, delta.time, successors, noise_unit)
-                record.unit_changes[old.id] = (*record.unit_changes.get(old.id, ()), change)
+        record, goals = self.record, {x.id: x.goal for x in new.channels} if new else {}
+        if any(goals.get(x.id, x.goal) != x.goal for x in old.channels):
+            record.goal_change_versions[old.id] = delta.version
+        if changes := _list_unit_changes(old, new, delta.time, delta.noise_units.get(old.id, {})):
+            record.unit_changes[old.id] = (*record.unit_changes.get(old.id, ()), *changes)

@@ -53,6 +53,7 @@ _LIMITS_KEY = "sweep/limits"
 _COST_KEY = "sweep/cost"
 _CLAIM_PREFIX = "sweep/claim/"
 _EFFORT_PREFIX = "sweep/effort/"
+_NEW_LOOP_KEY = "sweep/new-loops"
 _ABSENCE_PREFIX = "sweep/absence/"
 
 Result = TypeVar("Result")
@@ -96,6 +97,12 @@ class Absence(msgspec.Struct, frozen=True):
     has_returned: bool = False
     # A process of the loop ran trials then without a session, and may have overwritten a hold or a push.
     unseen_span: tuple[float, float] | None = None
+    placed_at: float | None = None  # It joined or moved then, and a batch of new loops has selected it.
+
+
+class NewLoopCursor(msgspec.Struct, frozen=True):
+    covered_until: float  # A sweep or a batch has covered the loops that joined or moved up to this time.
+    batch_started_at: float = 0.0  # Of the last batch since that sweep.
 
 
 class CostRecord(msgspec.Struct, frozen=True):
@@ -111,6 +118,7 @@ _PROGRESS_CODEC = Codec(SweepProgress)
 _LIMITS_CODEC = Codec(dict[str, LoopLimit])
 _EFFORT_CODEC = Codec(ComponentEffort)
 _COST_CODEC = Codec(CostRecord)
+_NEW_LOOP_CODEC = Codec(NewLoopCursor)
 _ABSENCE_CODEC = Codec(Absence)
 
 
@@ -207,6 +215,16 @@ class SweepRepository:
                 fleet_record = await FleetRepository(self._store).load_version(record.fleet_version)
                 return MeasuredSweep(record.sweep_id, fleet_record.fleet, record.cost)
         raise LookupError("no completed full sweep has recorded its cost")
+
+    async def load_new_loop_cursor(self) -> NewLoopCursor | None:
+        return decode_optional(await self._store.get(_NEW_LOOP_KEY), _NEW_LOOP_CODEC.decode)
+
+    async def save_new_loop_cursor(
+        self, cursor: NewLoopCursor | None, compares: Sequence[Compare]
+    ) -> int | None:
+        """None starts no further batch."""
+        write = Put(_NEW_LOOP_KEY, _NEW_LOOP_CODEC.encode(cursor)) if cursor else Delete(_NEW_LOOP_KEY)
+        return await self._store.commit(compares, [write])
 
     async def load_absences(self) -> dict[str, Absence]:
         page = await load_prefix(self._store, _ABSENCE_PREFIX)

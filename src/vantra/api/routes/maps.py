@@ -174,16 +174,27 @@ async def get_pair(context: RequestContext, query: PairQuery) -> PairView:
 
 @routes.register_route("GET", "/v1/history", READERS, requires_time=False)
 async def get_pair_history(context: RequestContext, query: HistoryQuery) -> ListPage[PairHistoryEntry]:
-    """List a pair's status in each retained map that has both loops, newest first."""
+    """List a pair's status in each retained map that has both loops, newest first.
+
+    A map from before one of them has the pair of the loop that it has replaced.
+    """
     maps, deadline = context.coordinator.maps, time.monotonic() + _HISTORY_PAGE_SECONDS
     entries: list[PairHistoryEntry] = []
+    predecessors = (await context.coordinator.fleets.load_current()).record.predecessors
+    senders, receivers = ((x, *predecessors.get(x, ())) for x in (query.sender, query.receiver))
     for sweep in await context.coordinator.sweeps.list_sweeps():
         if sweep.finished_at is None or (query.cursor and sweep.id >= query.cursor):
             continue
         if len(entries) == query.limit or (entries and time.monotonic() > deadline):
             return ListPage(entries, None, str(entries[-1].sweep_id))
         with suppress(LookupError), SkipCorruptRecord(f"the map of sweep {sweep.id}"):
-            pair = await maps.get_pair(query.sender, query.receiver, sweep_id=sweep.id)
+            sender, receiver = query.sender, query.receiver
+            if len(senders) > 1 or len(receivers) > 1:
+                loops = (await context.coordinator.fleets.load_version(sweep.fleet_version)).topology.loops
+                sender, receiver = (
+                    next((x for x in ids if x in loops), ids[0]) for ids in (senders, receivers)
+                )
+            pair = await maps.get_pair(sender, receiver, sweep_id=sweep.id)
             entries.append(PairHistoryEntry(sweep.id, sweep.finished_at, pair))
     if not (entries or query.cursor):
         await maps.get_pair(query.sender, query.receiver)  # Raises for an unknown loop.

@@ -54,10 +54,16 @@ class FleetDirectory:
         self.loops = [LoopSummary(x.id, x.kind, x.owner, x.resources) for x in topology.loops.values()]
         resources = sorted(topology.fleet.resources, key=lambda resource: resource.id)
         self.resources = [summarize_resource(topology, resource) for resource in resources]
-        self._loop_texts = [f"{loop.id}\n{loop.owner}".casefold() for loop in self.loops]
+        self._loop_texts = [
+            "\n".join([loop.id, loop.owner, *map("=".join, loop.labels.items())]).casefold()
+            for loop in topology.loops.values()
+        ]
 
     def search_entries(self, query: str, limit: int) -> SearchResults:
-        """Match `query` as a substring of ids and owners, ignoring case. Shorter ids come first."""
+        """Match `query` as a substring of ids, owners and `key=value` labels, ignoring case.
+
+        Shorter ids come first.
+        """
         text = query.strip().casefold()
         loops = [x for x, loop_text in zip(self.loops, self._loop_texts, strict=True) if text in loop_text]
         resources = [resource for resource in self.resources if text in resource.id.casefold()]

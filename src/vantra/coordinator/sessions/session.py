@@ -135,7 +135,7 @@ class Session:
         self._loop, self._settings = loop, topology.settings
         # No agent uses the groups, whose ids can exceed the size of a frame.
         loop, settings = (
-            _expand_probes(loop),
+            _expand_probes(loop.remove_inventory_fields()),
             replace(topology.settings, exclusion_groups=(), max_release_seconds=None),
         )
         if previous and (previous.loop, previous.settings) == (loop, settings):

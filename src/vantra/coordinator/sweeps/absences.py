@@ -1,4 +1,4 @@
-"""Which loops a sweep goes on without, and the measurements that their return starts."""
+"""Which loops a sweep goes on without, and the measurements that their return, or a new loop, starts."""
 
 import asyncio
 from collections import Counter
@@ -7,21 +7,22 @@ from collections.abc import Collection, Mapping
 from msgspec.structs import replace
 
 from vantra.clock import sleep_for
-from vantra.coordinator.sweeps.context import ClusterState, SweepContext
+from vantra.coordinator.sweeps.context import ClusterState, SweepContext, run_until_first_returns
+from vantra.coordinator.sweeps.new_loops import save_full_sweep, wait_for_batch
 from vantra.coordinator.sweeps.operations import build_started_control
 from vantra.coordinator.sweeps.receivers import SweepReceivers
 from vantra.planning.sweeps.blocking import TRANSIENT_TIMEOUT_SECONDS
 from vantra.planning.sweeps.ledger import SweepLedger
 from vantra.planning.sweeps.rules import GRACE_TRIALS
 from vantra.protocol.records import VoidReason
-from vantra.protocol.sweeps import RETURN_ACTOR, PairScope, Sweep, SweepProgress, SweepState
+from vantra.protocol.sweeps import NEW_LOOPS_ACTOR, RETURN_ACTOR, PairScope, Sweep, SweepProgress, SweepState
 from vantra.protocol.verdicts import UndecidedReason
 from vantra.store.sweeps import Absence, require_commit
 
 MIN_GRACE_SECONDS = 30.0  # Event-loop time.
 RETURN_CHECK_TRIALS = 4
 MIN_RETEST_ROUND_COUNT = 2  # A look and a confirmation.
-MAX_RETEST_LOOP_COUNT = 1000  # Their ids must fit the control record.
+MAX_RETEST_LOOP_COUNT = 4000  # Their ids, of up to 128 bytes, must fit the control record.
 
 
 def _merge_spans(span: tuple[float, float], other: tuple[float, float] | None) -> tuple[float, float]:
@@ -111,6 +112,7 @@ class LoopAbsences:
         min_retest_seconds = MIN_RETEST_ROUND_COUNT * (settings.max_hold_seconds + settings.min_rest_seconds)
         if sweep.kind == "full":
             self._return_counts.clear()
+            await save_full_sweep(self._cluster, context, sweep)
         if sweep.state is SweepState.CANCELLING or sweep.has_plan:
             loop_ids = [x for x, absence in self._records.items() if absence.sweep_id == sweep.id]
             loop_ids += self._list_retested_loops(sweep)
@@ -155,6 +157,19 @@ class LoopAbsences:
         ][:MAX_RETEST_LOOP_COUNT]
 
     async def wait_for_return(self, context: SweepContext) -> None:
+        batches = [] if context.control.active_sweep else [self._record_new_loops(context)]
+        await run_until_first_returns(self._poll_returns(context), *batches)
+
+    async def _record_new_loops(self, context: SweepContext) -> None:
+        """The loops of a batch count as absent, so that their pairs are measured once they are online."""
+        times, cursor = await wait_for_batch(self._cluster, context)
+        absence = Absence(context.control.sweep.id if context.control.sweep else 0)
+        await self._save_records(
+            context, {x: replace(self._records.get(x, absence), placed_at=time) for x, time in times.items()}
+        )
+        require_commit(await self._cluster.sweeps.repository.save_new_loop_cursor(cursor, context.compares))
+
+    async def _poll_returns(self, context: SweepContext) -> None:
         if not (self._records or context.control.active_sweep):
             await self._has_unsaved_spans.wait()
         interval_seconds = RETURN_CHECK_TRIALS * context.fleet.topology.settings.trial_seconds
@@ -168,9 +183,12 @@ class LoopAbsences:
             await self._save_spans(context)
             return
         spans = {x: span for x in loop_ids if (span := self._records[x].unseen_span)}
-        pairs = await self._receivers.load_returned_pairs(topology, loop_ids, spans)
+        times = {x: time for x in loop_ids if (time := self._records[x].placed_at)}
+        pairs = await self._receivers.load_returned_pairs(topology, loop_ids, spans, times)
         if pairs and not sweep:
-            await self._start_retest(context, loop_ids, sum(map(len, pairs.values())))
+            await self._start_retest(
+                context, loop_ids, sum(map(len, pairs.values())), NEW_LOOPS_ACTOR if times else RETURN_ACTOR
+            )
             return
         if sweep:
             await self._receivers.resume_pairs(topology, sweep, pairs)
@@ -190,9 +208,11 @@ class LoopAbsences:
         if not self._unsaved_spans:
             self._has_unsaved_spans.clear()
 
-    async def _start_retest(self, context: SweepContext, loop_ids: list[str], pair_count: int) -> None:
+    async def _start_retest(
+        self, context: SweepContext, loop_ids: list[str], pair_count: int, actor: str
+    ) -> None:
         now, scope = self._cluster.service_clock.get_time(), PairScope(tuple(loop_ids))
-        control = build_started_control(context.control, context.fleet, now, RETURN_ACTOR, scope)
+        control = build_started_control(context.control, context.fleet, now, actor, scope)
         # The pairs themselves may not fit the control record, so the next step selects them again.
         sweep = control.sweep and replace(
             control.sweep, progress=SweepProgress(pair_count, pair_count, counted_at=now)

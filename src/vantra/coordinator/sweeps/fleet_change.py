@@ -25,6 +25,7 @@ from vantra.fleet.difference import compute_patch_difference
 from vantra.fleet.patch import FleetPatch
 from vantra.fleet.topology import Topology
 from vantra.planning.sweeps.patch_review import PatchReview, review_patch, split_patch
+from vantra.planning.sweeps.succession import find_successors
 from vantra.protocol.fleets import PendingChange, PendingChanges, PendingReason
 from vantra.protocol.records import Lease, LeaseState
 from vantra.store.codec import SkipCorruptRecord
@@ -214,6 +215,7 @@ class FleetActivator:
             difference.invalidated_senders,
             difference.invalidated_receivers,
             noise_units,
+            find_successors(current.topology, patch),
         )
         repository = cluster.fleets.repository
         require_commit(

@@ -26,8 +26,8 @@ from vantra.protocol.diagnoses import DiagnosisRequest
 from vantra.protocol.rounds import Hold
 from vantra.protocol.sweeps import (
     DEFAULT_DEADLINE_SECONDS,
-    RETURN_ACTOR,
     SCHEDULE_ACTOR,
+    SERVICE_ACTORS,
     ConflictError,
     DailyInterval,
     PairScope,
@@ -69,7 +69,7 @@ def build_started_control(
     measurement_hours: tuple[DailyInterval, ...] = (),
 ) -> SweepControl:
     """Return `control` with a new sweep: a retest of `scope`, or else a full sweep."""
-    if actor in (SCHEDULE_ACTOR, RETURN_ACTOR):
+    if actor in SERVICE_ACTORS:
         measurement_hours = measurement_hours or control.policy.measurement_hours or ()
     sweep_id = control.sweep.id + 1 if control.sweep else 1
     sweep = Sweep(
@@ -194,7 +194,7 @@ class SweepService:
         deadline_seconds: float | None = None,
         measurement_hours: tuple[DailyInterval, ...] = (),
     ) -> Sweep:
-        """Start a full sweep. It replaces a retest that the service has started for returned loops."""
+        """Start a full sweep. It replaces a retest that the service has started for returned or new loops."""
         while True:
             control, guard = await self.repository.load_control()
             if (active := control.active_sweep) and not active.is_for_returned_loops:

@@ -23,8 +23,9 @@ from vantra.fleet.topology import Topology
 from vantra.planning.rounds.policies import LagTotals, update_policies
 from vantra.planning.sweeps.changed_pairs import ChangedPairs
 from vantra.planning.sweeps.returns import ReturnedLoops
+from vantra.planning.sweeps.succession import inherit_couplings
 from vantra.protocol.sweeps import Sweep, SweepProgress
-from vantra.protocol.verdicts import ReceiverDemand, ReceiverState, UndecidedReason
+from vantra.protocol.verdicts import ReceiverDemand, ReceiverState, UndecidedReason, Verdict
 from vantra.store.batching import BATCH_SIZE
 from vantra.store.interface import Compare
 from vantra.store.mirror import Mirror
@@ -93,16 +94,24 @@ class SweepReceivers:
         return senders
 
     async def load_returned_pairs(
-        self, topology: Topology, loop_ids: Collection[str], unseen_spans: Mapping[str, tuple[float, float]]
+        self,
+        topology: Topology,
+        loop_ids: Collection[str],
+        unseen_spans: Mapping[str, tuple[float, float]],
+        placement_times: Mapping[str, float],
     ) -> dict[str, set[str]]:
         """Return the senders, by receiver, of the pairs that the return of `loop_ids` concerns."""
-        returned = await self._cluster.run_blocking(ReturnedLoops, topology, loop_ids, unseen_spans)
+        returned = await self._cluster.run_blocking(
+            ReturnedLoops, topology, loop_ids, unseen_spans, placement_times
+        )
         pairs = {}
         for start in range(0, len(returned.receiver_ids), BATCH_SIZE):
             batch = returned.receiver_ids[start : start + BATCH_SIZE]
-            for state in await self._cluster.receivers.load_map_states(batch):
+            states = {x.receiver: x for x in await self._cluster.receivers.load_map_states(batch)}
+            for receiver in batch:
+                state = states.get(receiver) or ReceiverState(receiver, 0, 0, -1, (), (), {}, b"")
                 if senders := returned.select_senders(state):
-                    pairs[state.receiver] = senders
+                    pairs[receiver] = senders
         return pairs
 
     async def rebuild_demands(self, topology: Topology, receiver_ids: Sequence[str]) -> None:
@@ -196,6 +205,11 @@ class SweepReceivers:
         """Remove the pairs that the new fleet lacks, and restart its changed ones. Needs `fleet_lock`."""
         old, new = pairs.old, pairs.new
 
+        def inherit_as_receiver(receiver: str, state: ReceiverState | None) -> ReceiverState | None:
+            state = state or ReceiverState(receiver, 0, 0, -1, (), (), {}, b"")
+            state = inherit_couplings(new, state, inherited[receiver], pairs.successors, pairs.join_times)
+            return reconcile_receiver(receiver, state)
+
         def reconcile_receiver(receiver: str, state: ReceiverState | None) -> ReceiverState | None:
             if state is None:
                 return None
@@ -207,15 +221,26 @@ class SweepReceivers:
                 state = discard_channels(state, list_unchanged_channels(old, new, receiver))
             if state.evidence and not pairs.changed_senders.isdisjoint(restarted):
                 state = reindex_responses(old, new, state, pairs.changed_senders & restarted)
-            if not (sweep and state.sweep_id == sweep.id):
-                return restart_pairs(new, receiver, state, state.sweep_id, restarted, set(), 0.0)
-            opened = pairs.select_opened_senders(state, restarted)
-            state = restart_pairs(new, receiver, state, sweep.id, restarted, opened, sweep.started_at)
-            if senders := pairs.select_exhausted_senders(receiver, state.open_senders):
+            is_active = sweep and state.sweep_id == sweep.id
+            opened = pairs.select_opened_senders(state, restarted) if is_active else set()
+            state = inherit_couplings(new, state, state.verdicts, pairs.successors, pairs.join_times)
+            started_at = sweep.started_at if sweep and is_active else 0.0
+            state = restart_pairs(new, receiver, state, state.sweep_id, restarted, opened, started_at)
+            if is_active and (senders := pairs.select_exhausted_senders(receiver, state.open_senders)):
                 return abandon_pairs(new, state, dict.fromkeys(senders, UndecidedReason.FLEET_CHANGED))
             return state
 
-        await self._updater.update_receivers(new, pairs.receiver_ids, reconcile_receiver)
+        # A successor is saved before its predecessor's verdicts are deleted.
+        inherited: dict[str, list[Verdict]] = defaultdict(list)
+        replaced_ids = list(pairs.successors)
+        for start in range(0, len(replaced_ids), BATCH_SIZE):
+            for state in await self._cluster.receivers.load_map_states(
+                replaced_ids[start : start + BATCH_SIZE]
+            ):
+                inherited[pairs.successors[state.receiver]] += (x for x in state.verdicts if x.coupled)
+        await self._updater.update_receivers(new, list(inherited), inherit_as_receiver)
+        remaining_ids = [x for x in pairs.receiver_ids if x not in inherited]
+        await self._updater.update_receivers(new, remaining_ids, reconcile_receiver)
         await self._wait_for_barrier()
 
     async def update_receivers(

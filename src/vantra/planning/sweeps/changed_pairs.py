@@ -31,6 +31,12 @@ class ChangeHistory(Protocol):
     def resource_versions(self) -> Mapping[str, int]: ...
 
     @property
+    def join_times(self) -> Mapping[str, float]: ...
+
+    @property
+    def predecessors(self) -> Mapping[str, tuple[str, ...]]: ...
+
+    @property
     def restart_times(self) -> Mapping[str, tuple[float, ...]]: ...
 
 
@@ -61,7 +67,15 @@ class ChangedPairs:
         )
         resources = (x for x, version in history.resource_versions.items() if version > old_version)
         members = (x[r] for r in resources for x in (new.senders_by_resource, new.receivers_by_resource))
-        self.receiver_ids = sorted((old.loops.keys() - new.loops.keys()).union(*members))
+        removed_ids = old.loops.keys() - new.loops.keys()
+        self.receiver_ids = sorted(removed_ids.union(*members))
+        self.join_times = history.join_times
+        self.successors = {  # By removed loop.
+            predecessor: loop_id
+            for loop_id, predecessors in (history.predecessors.items() if removed_ids else ())
+            for predecessor in predecessors
+            if predecessor in removed_ids and loop_id in history.join_times
+        }
         self._scope = expand_scope(new, sweep.scope) if sweep and sweep.scope and self.receiver_ids else None
         restart_times = {
             loop_id: [time for time in times if time >= sweep.started_at]

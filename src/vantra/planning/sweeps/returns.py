@@ -1,5 +1,6 @@
-"""Which pairs are measured when loops that a sweep went without are available again."""
+"""Which pairs are measured when loops that a sweep went without are available again, or are new."""
 
+import math
 from collections.abc import Collection, Mapping
 
 from vantra.fleet.topology import Topology
@@ -17,8 +18,14 @@ class ReturnedLoops:
         topology: Topology,
         loop_ids: Collection[str],
         unseen_spans: Mapping[str, tuple[float, float]] | None = None,
+        placement_times: Mapping[str, float] | None = None,
     ) -> None:
-        """`unseen_spans` has, by loop, a time in which a process of it has run trials without a session."""
+        """`unseen_spans` has, by loop, a time in which a process of it has run trials without a session.
+
+        `placement_times` has the time at which each new one of `loop_ids` joined or moved.
+        """
+        self._topology = topology
+        self._placement_times = placement_times or {}
         self._unseen_spans = unseen_spans or {}
         self._loop_ids = frozenset(topology.loops.keys() & loop_ids)
         guarded_resources = list_guarded_resources(topology.loops[x] for x in self._loop_ids)
@@ -34,9 +41,27 @@ class ReturnedLoops:
             if reason in _UNAVAILABILITY_REASONS
             and (sender in self._senders or state.receiver in self._loop_ids)
         }
-        senders.update(x.sender for x in state.verdicts if not self._loop_ids.isdisjoint(x.unheld_loops))
+        senders.update(x.sender for x in state.verdicts if self._names_loop(x))
+        senders.update(self._list_unmeasured_senders(state))
         senders.update(x.sender for x in state.verdicts if self._may_be_overwritten(x))
         return senders.difference(state.open_senders)
+
+    def _names_loop(self, verdict: Verdict) -> bool:
+        """A new loop never counted as noise, so only a coupling, which it may have relayed, depends on it."""
+        loop_ids = self._loop_ids.intersection(verdict.unheld_loops)
+        return any(verdict.coupled or x not in self._placement_times for x in loop_ids)
+
+    def _list_unmeasured_senders(self, state: ReceiverState) -> list[str]:
+        """Return the new loops' pairs without a verdict from after they joined or moved."""
+        if not (times := self._placement_times):
+            return []
+        decided_at = {verdict.sender: verdict.decided_at for verdict in state.verdicts}
+        own_time = times.get(state.receiver, -math.inf)
+        return [
+            sender
+            for sender in self._topology.list_senders(state.receiver)
+            if decided_at.get(sender, -math.inf) < max(own_time, times.get(sender, -math.inf))
+        ]
 
     def _may_be_overwritten(self, verdict: Verdict) -> bool:
         spans = filter(None, map(self._unseen_spans.get, (verdict.sender, verdict.receiver)))

@@ -119,7 +119,7 @@ def matches_loop_digest(loop: Loop, settings: Settings, digest: bytes) -> bool:
 
 
 def _hash_loop(loop: Loop, settings: Settings) -> bytes:
-    unlabelled = replace(loop, **dict.fromkeys(_LABEL_FIELDS, ""))
+    unlabelled = replace(loop.remove_inventory_fields(), **dict.fromkeys(_LABEL_FIELDS, ""))
     # The round trip converts each integer in a float field, as storing the fleet does.
     fleet = msgspec.msgpack.decode(msgspec.msgpack.encode(Fleet((), (unlabelled,), settings)), type=Fleet)
     return hashlib.blake2b(msgspec.msgpack.encode(fleet, order="deterministic"), digest_size=16).digest()
