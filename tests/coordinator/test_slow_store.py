@@ -5,9 +5,13 @@ import asyncio
 import pytest
 
 from tests.coordinator.scripted_cluster import build_fleet, get_loop_time, run_on_cluster
+from tests.coordinator.sweep_harness import HOUR, SweepHarness, build_loop
 from tests.coordinator.test_guardrails import MONITOR, get_reasons, start_pushes
+from vantra.coordinator.membership.quorum import QuorumMonitor
+from vantra.fleet.model import Channel
 from vantra.protocol.messages import AcquireLease, LeaseDenied, LeaseGranted, NotReady
 from vantra.protocol.records import VoidReason
+from vantra.simulation.virtual.node_host import SIMULATED_TIMING
 
 # Writes on three etcd members whose flushes take 0.5 s: on the leader's node, and on the others.
 LEADER_LATENCIES, FOLLOWER_LATENCIES = (1.0, 2.7), (2.0, 3.7)
@@ -113,3 +117,25 @@ async def test_store_that_never_answers_ends_the_sessions_of_all_nodes(cluster):
     for link in cluster.links.values():
         link.latency_range = (1000, 1000)
     assert max(await asyncio.gather(*map(measure_session_end, agents))) < 3 * QUORUM_TIMEOUT_SECONDS + 0.6
+
+
+@pytest.mark.parametrize("limit", [None, 1e6])
+def test_sweep_on_a_slow_store_waits_only_if_it_has_guardrails(monkeypatch, limit):
+    harness = SweepHarness([build_loop(x, channels=(Channel("draw", max=limit),)) for x in "abc"])
+    track_request = QuorumMonitor.track_request
+
+    async def delay_answer(request):
+        revision = await request
+        await asyncio.sleep(SIMULATED_TIMING.quorum_timeout_seconds / 2)
+        return revision
+
+    @harness.run_script
+    async def run_test():
+        with monkeypatch.context() as patches:
+            patches.setattr(QuorumMonitor, "track_request", lambda x, y: track_request(x, delay_answer(y)))
+            await asyncio.sleep(HOUR)
+            sweep = await harness.start_sweep()
+            await asyncio.sleep(HOUR)
+            assert bool(harness.sum_held_seconds("a")) == (limit is None)
+        assert not (await harness.finish_sweep(sweep)).progress.voids
+        await harness.assert_complete_map()

@@ -14,8 +14,8 @@ from vantra.store.traffic import ClassifiedStore, TrafficClass
 
 FAST, SILENT = (0.005, 0.01), (1000.0, 1000.0)
 # With flushes of 0.5 s, by method: the range of the latencies on etcd's leader, and on a follower.
-SLOW_LEADER = {"kv/txn": (1.0, 2.7), "kv/range": (1.0, 3.3)}
-SLOW_FOLLOWER = {"kv/txn": (2.0, 3.4), "kv/range": (2.0, 4.0)}
+SLOW_LEADER = {"kv/txn": (0.55, 2.5), "kv/range": (0.55, 3.3)}
+SLOW_FOLLOWER = {"kv/txn": (2.0, 3.4), "kv/range": (2.0, 5.6)}
 PUT = Put("key", b"")
 
 

@@ -10,9 +10,10 @@ from contextlib import asynccontextmanager
 
 # A store that has answered nothing for this long has failed. Flushes of 0.5 s delay a write by 3.7 s.
 MAX_SILENCE_SECONDS = 4.0
-# A request is lost, or its member slow, once a later one has been this many times faster. On equally slow
-# disks, etcd's leader answers about twice as fast as its followers, and sometimes three times.
-FASTER_ANSWER_RATIO = 4
+# A late request is lost, or its member slow, once a later one has taken at most this long, or has been this
+# many times faster. On equally slow disks, etcd's leader sometimes answers five times as fast as a follower.
+FAST_ANSWER_SECONDS = 0.375
+FASTER_ANSWER_RATIO = 10
 # etcd ends a write after 6.4 s. A linearizable read may first wait for an earlier one.
 MAX_SLOW_SECONDS = 13.0
 CHECK_INTERVAL_SECONDS = 0.1
@@ -31,7 +32,8 @@ class LatencyTracker:
     def is_store_slow(self, sent_at: float) -> bool:
         """Return whether a request that has waited since `sent_at` is as fast as the store can be."""
         now = asyncio.get_running_loop().time()
-        is_overtaken = self._sent_at > sent_at and FASTER_ANSWER_RATIO * self._latency < now - sent_at
+        fast_seconds = max(FAST_ANSWER_SECONDS, (now - sent_at) / FASTER_ANSWER_RATIO)
+        is_overtaken = self._sent_at > sent_at and self._latency < fast_seconds
         is_answering = now - self._answered_at < MAX_SILENCE_SECONDS
         return is_answering and not is_overtaken and now - sent_at < MAX_SLOW_SECONDS
 

@@ -193,7 +193,7 @@ class Election(Observable[[]]):
             else:
                 await self._commit([], [self.build_heartbeat()], is_counted=True)
             await asyncio.sleep(
-                retry_at - event_loop.time() if self.quorum.failure_count else self._timing.heartbeat_seconds
+                retry_at - event_loop.time() if self.quorum.is_retry_due else self._timing.heartbeat_seconds
             )
 
     async def _read_unix_time(self) -> float | None:

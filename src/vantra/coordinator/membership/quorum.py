@@ -37,7 +37,8 @@ class QuorumMonitor(Observable[[]]):
         self.is_responsive = False
         self.is_store_full = False
         self.timeout_factor = 1.0
-        self.failure_count = 0  # The attempts that have failed or timed out since the last timely answer.
+        self.is_retry_due = False  # The last attempt got no timely answer.
+        self._failure_count = 0  # The attempts that have failed or timed out since the last timely answer.
         self._node = node
         self._timing = timing
         self._request_ids = itertools.count()
@@ -71,19 +72,21 @@ class QuorumMonitor(Observable[[]]):
         self._answered_at = get_time()
         self._latencies.append(latency)
         if latency <= FIRST_TIMEOUT_SHARE * self.timeout_seconds:
-            self._timely_at, self.failure_count = self._answered_at, 0
+            self._timely_at, self._failure_count = self._answered_at, 0
         self._update_state(is_store_full)
         return revision
 
     async def wait_for_request(self, request: asyncio.Task[object]) -> None:
         """Wait until the next attempt is due. `request` continues, so that a slow store can answer it."""
         started_at = asyncio.get_running_loop().time()
-        share = RETRY_TIMEOUT_SHARE if self.failure_count else FIRST_TIMEOUT_SHARE
+        share = RETRY_TIMEOUT_SHARE if self._failure_count else FIRST_TIMEOUT_SHARE
         await asyncio.wait([request], timeout=share * self.timeout_seconds)
-        if self._timely_at < started_at:
-            self.failure_count += 1
-            if not request.done():
-                self._has_late_request.set()
+        is_missed = self._timely_at < started_at  # An earlier request's timely answer counts too.
+        self._failure_count += is_missed
+        self.is_retry_due = is_missed or not request.done()
+        if not request.done():
+            self._has_late_request.set()
+        if self.is_retry_due:
             self._update_state(self.is_store_full and self._failed_at < self._answered_at)
 
     def compute_latency(self) -> float:
@@ -104,7 +107,7 @@ class QuorumMonitor(Observable[[]]):
     def _update_state(self, is_store_full: bool) -> None:
         now, seconds = asyncio.get_running_loop().time(), self.timeout_seconds
         # One failure proves nothing: a pause of this process also makes a request time out.
-        is_unproven = self.failure_count < 2
+        is_unproven = self._failure_count < 2
         is_timely = now - self._timely_at < seconds or (self.is_responsive and is_unproven)
         slow_seconds = seconds * (1 if self._failed_at > self._answered_at else SLOW_TIMEOUT_FACTOR)
         is_shared = now - self._shared_at < seconds and now - self._answered_at < slow_seconds
