@@ -94,6 +94,8 @@ class _HoldAnalyzer:
         ]
         # They are fixed before this hold's readings are used, so they are independent of its draws.
         self.suspects = ledger.select_suspects()
+        self.grants = dict(self.hold.false_alarm_grants)  # By sender id. Each is spent at most once.
+        ledger.evidence.false_alarm_account.granted += math.fsum(self.grants.values())
         self.empty_senders: set[int] = set()
         self.measured_senders: set[int] = set()
         self.stuck_senders: dict[int, set[int]] = {}  # By channel index, those without a usable phase.
@@ -185,9 +187,8 @@ class _HoldAnalyzer:
             if is_aborted and lease.experiment_id in self.hold.confirmations:
                 sender = ledger.sender_indexes.get(lease.sender, -1)
                 if self.suspects.pop(sender, None):
-                    budget.charge_aborted_train(
-                        ledger.evidence, ledger.pairs[sender], ledger.settings.false_alarm_rate
-                    )
+                    rate, grant = ledger.settings.false_alarm_rate, self.grants.pop(lease.sender, 0.0)
+                    budget.charge_aborted_train(ledger.evidence, ledger.pairs[sender], rate, grant)
 
     def _close_attenuated_couplings(self) -> None:
         """A push at a smaller amplitude cannot refute a confirmed coupling, or complete its effects."""
@@ -373,9 +374,8 @@ class _HoldAnalyzer:
             unheld |= list_unplanned_senders(self.context.round_index.topology, ledger, channel)
             if pair.attempt and (pair.attempt.channel, pair.attempt.probe) == (index, probe):
                 unheld.update(pair.attempt.unheld_loops)
-            if result := confirm_suspect(
-                ledger, suspect, self._cut_later_trains(validated, train), look, push, train
-            ):
+            readings, grant = self._cut_later_trains(validated, train), self.grants.pop(pair.sender, 0.0)
+            if result := confirm_suspect(ledger, suspect, readings, look, push, train, grant):
                 earlier = pair.unheld_loops if len(result[1]) > 1 else ()  # Of the attempt's other trains.
                 pair.unheld_loops = sorted({*earlier, *unheld, *self._list_unavailable_loops(channel)})
                 channel.model.neighbors.setdefault(sender, Neighbor()).is_confirmed = True

@@ -14,6 +14,7 @@ from vantra.detection.evidence import (
     TEST_DTYPE,
     ChannelModel,
     Evidence,
+    FalseAlarmAccount,
     Neighbor,
     ObservedResponse,
     PairEvidence,
@@ -262,6 +263,7 @@ def rebuild_evidence(
         channels=models,
         pairs=pairs,
         false_alarm_pool=pool,
+        false_alarm_account=FalseAlarmAccount() if is_new_sweep else old.false_alarm_account,
         opened_at=started_at if is_new_sweep or not old_state.version else old.opened_at,
         carried_since=carried,
     )

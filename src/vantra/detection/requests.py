@@ -6,11 +6,10 @@ from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
-from scipy.special import ndtri
 
 from vantra.detection.channel import CERTAIN_SCORE, ChannelState
 from vantra.detection.evidence import Neighbor, Table
-from vantra.detection.inference.budget import compute_next_level
+from vantra.detection.inference import budget
 from vantra.detection.inference.bursts import list_burst_senders
 from vantra.detection.inference.neighbors import is_survey_due
 from vantra.detection.inference.noise_unit import MIN_DIFFERENCE_COUNT
@@ -33,12 +32,13 @@ from vantra.experiment import demand
 from vantra.experiment.demand import MIN_REFERENCE_COUNT, PULSE_CELLS, LagPolicy, LagReport
 from vantra.experiment.lag import FloatArray, Lag
 from vantra.experiment.rule_ids import RuleId
-from vantra.experiment.trains import MAX_CELL_COUNT, MIN_CELL_COUNT, count_schedules
+from vantra.experiment.trains import (
+    MAX_CELL_COUNT,
+    MIN_CELL_COUNT,
+    compute_needed_deflection,
+    count_min_cells,
+)
 
-# Standard deviations by which a coupled pair should pass its train.
-CONFIRMATION_MARGIN = 1.5
-# A train has enough cells for this many schedules to lie above the threshold.
-MIN_TAIL_SCHEDULES = 4
 # A confirmation waits until at most this fraction of its channel's senders, or one, are still screened.
 MAX_OPEN_FRACTION = 0.1
 MAX_AWAITED_COUNT = 12  # Or until these have had this many experiments each.
@@ -134,9 +134,9 @@ def _request_train(ledger: Ledger, suspect: Suspect) -> tuple[Any, ...]:
         )
         width = math.ceil((1 + pair.sizing_count) * seconds / cell_seconds)
     else:
-        level = max(compute_next_level(ledger.evidence, pair, ledger.settings.false_alarm_rate), 1e-12)
-        while count_schedules(min_count) * level < MIN_TAIL_SCHEDULES:
-            min_count += 2
+        grant = budget.compute_pool_debit(ledger.evidence, ledger.settings.false_alarm_rate)
+        level = max(pair.attempt.level if pair.attempt else budget.compute_level(pair, grant), 1e-12)
+        min_count = count_min_cells(level)
         spectrum, sampling, factor = _describe_sampling(channel)
         # A suspect was selected for its large estimate, which therefore exceeds its effect.
         size = max(abs(effect) * (1 - 0.5 / score) / channel.min_effect, 0.5)
@@ -144,7 +144,7 @@ def _request_train(ledger: Ledger, suspect: Suspect) -> tuple[Any, ...]:
         gains = factor * size**2 * compute_cell_gains(spectrum, lag.time_constant, sampling) + 1e-9
         if test["is_variance"]:  # However large it is, a deviation is as noisy as its mean.
             gains = np.minimum(gains, PULSE_CELLS * cell_seconds / channel.period_seconds / 2)
-        needed = (CONFIRMATION_MARGIN - ndtri(level)) ** 2 * 1.3 ** int(test["failure_count"])
+        needed = compute_needed_deflection(level) ** 2 * 1.3 ** int(test["failure_count"])
         counts = np.maximum(needed / gains + 2, min_count)  # A level and two edges are fitted.
         best = int((counts * PULSE_CELLS * np.maximum(counts / MAX_CELL_COUNT, 1) ** 0.25).argmin())
         count, width = min(math.ceil(counts[best]), MAX_CELL_COUNT), int(PULSE_CELLS[best])
@@ -185,6 +185,19 @@ def _request_train(ledger: Ledger, suspect: Suspect) -> tuple[Any, ...]:
         min(lag_cells, MAX_CELLS),
         RuleId.SIZING if pair.is_confirmed else RuleId.CONFIRMATION,
     )
+
+
+def _request_grant(ledger: Ledger, suspect: Suspect) -> tuple[int, float, bool]:
+    """Return an entry of `DemandPayload.grants`. A started attempt has its level already."""
+    channel, rate = ledger.channels[suspect.channel], ledger.settings.false_alarm_rate
+    sender, probe = channel.tests[suspect.test].item()[:2]
+    pair = ledger.pairs[sender]
+    if pair.attempt and (pair.attempt.channel, pair.attempt.probe) == (suspect.channel, probe):
+        return sender, 0.0, False
+    # The length of a train on raw readings does not follow from its level.
+    is_raw = probe in channel.model.neighbors.get(sender, Neighbor()).raw_responses
+    may_borrow = budget.is_first_attempt(pair, rate) and not is_raw
+    return sender, budget.compute_pool_debit(ledger.evidence, rate), may_borrow
 
 
 def _compute_max_delay(channel: ChannelState) -> float:
@@ -391,5 +404,6 @@ def build_payload(ledger: Ledger) -> bytes:
         unscreened_channels=tuple(unscreened_channels),
         washouts=tuple(x for x in washouts if x[-1]),
         exposed_trains=tuple(x for x in unsized if is_sizing_exposed(ledger, x)),
+        grants=tuple(_request_grant(ledger, x) for x in suspects.values()),
     )
     return demand.encode_payload(payload)

@@ -99,6 +99,8 @@ class DemandPayload(msgspec.Struct, frozen=True, array_like=True, gc=False):
     # A sender, whether its train or its screening is meant, and for how long it and the receiver hold first.
     washouts: tuple[tuple[int, bool, float], ...] = ()
     exposed_trains: tuple[int, ...] = ()  # Senders for whose trains only the required neighbors hold.
+    # A suspect's sender, the false-alarm budget for which its train is sized, and whether it may get more.
+    grants: tuple[tuple[int, float, bool], ...] = ()
     has_rule_ids: bool = False  # Whether the stored `requests` have their last column. Encoding sets it.
 
 

@@ -111,7 +111,9 @@ class RoundIndex:
         if not (hold or windows or report_window):
             return None
         if hold:  # Only the analysis needs these lists, which can name hundreds of loops.
-            hold = replace(hold, covariate_loops=(), unavailable_loops=(), retested_senders=())
+            hold = replace(
+                hold, covariate_loops=(), unavailable_loops=(), retested_senders=(), false_alarm_grants={}
+            )
         loops, reaction_seconds = self.topology.loops, None
         if windows and any(channel.has_guardrail for channel in loop.channels):
             reaction_seconds = min(

@@ -6,18 +6,37 @@ A train has an even number of equal cells. A uniformly random half of them are p
 import functools
 import itertools
 import math
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
+from scipy.special import ndtri
 
 from vantra.protocol.rounds import Pulse, TrainDesign
 
 MIN_CELL_COUNT = 4
 MAX_CELL_COUNT = 64
+# Standard deviations by which a coupled pair should pass its train.
+CONFIRMATION_MARGIN = 1.5
+# A train has enough cells for this many schedules to lie above the threshold.
+MIN_TAIL_SCHEDULES = 4
 
 
 def count_schedules(cell_count: int) -> int:
     return math.comb(cell_count, cell_count // 2)
+
+
+def count_min_cells(level: float) -> int:
+    """Return the fewest cells of a train that is tested at `level`."""
+    count = MIN_CELL_COUNT
+    while count_schedules(count) * level < MIN_TAIL_SCHEDULES:
+        count += 2
+    return count
+
+
+def compute_needed_deflection(level: Any) -> Any:
+    """Return the effect, in standard errors, that a train at `level` is likely to confirm."""
+    return CONFIRMATION_MARGIN - ndtri(level)
 
 
 @functools.cache

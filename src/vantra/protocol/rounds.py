@@ -137,6 +137,8 @@ class Hold(msgspec.Struct, frozen=True, array_like=True):
     recordings: dict[str, dict[str, tuple[str, ...]]] | None = None
     # Senders whose requests for another look this hold serves. Other pulses reach it by chance.
     retested_senders: tuple[str, ...] = ()
+    # By sender, the false-alarm budget that a new attempt among the `confirmations` spends.
+    false_alarm_grants: dict[str, float] = {}
 
 
 class RoundPlan(msgspec.Struct, frozen=True):
@@ -149,6 +151,8 @@ class RoundPlan(msgspec.Struct, frozen=True):
     holds: tuple[Hold, ...]
     experiments: tuple[Experiment, ...]
     planned_seconds: HeldTime = {}  # Of all holds together.
+    # The holds' `false_alarm_grants`, less those of earlier rounds that remained unused.
+    false_alarm_charge: float = 0.0
 
     @property
     def is_diagnosis(self) -> bool:

@@ -14,6 +14,7 @@ from vantra.detection.analysis import HoldContext, analyze_hold
 from vantra.detection.receiver import apply_lag_policies, open_pairs, summarize_demand
 from vantra.experiment.round_index import RoundIndex
 from vantra.fleet.topology import Topology
+from vantra.planning.rounds.false_alarms import summarize_funds
 from vantra.planning.rounds.planner import LoopConstraint, RoundPlanner, RoundRequest
 from vantra.planning.rounds.policies import LagTotals, update_policies
 from vantra.planning.sweeps.selection import select_due_demands
@@ -102,6 +103,7 @@ class IdealSweep:
             constraints=rests | self.constraints,
             remaining_fraction=remaining_seconds / DEFAULT_DEADLINE_SECONDS,
             remaining_seconds=remaining_seconds,
+            false_alarm_funds=summarize_funds(self._demands.values(), self._sweep_id),
             seed=self._rng.getrandbits(63),
         )
         return self._planner.plan_round(request)

@@ -49,6 +49,7 @@ class _SplitPlan(msgspec.Struct):
     holds: list[msgspec.Raw]
     experiments: list[msgspec.Raw]
     planned_seconds: HeldTime = {}
+    false_alarm_charge: float = 0.0
 
 
 async def decode_plan(data: bytes) -> RoundPlan:
@@ -56,7 +57,16 @@ async def decode_plan(data: bytes) -> RoundPlan:
     plan = Codec(_SplitPlan).decode(data)
     holds = await _decode_items(plan.holds, Hold)
     experiments = await _decode_items(plan.experiments, Experiment)
-    return RoundPlan(plan.id, plan.sweep_id, plan.start, plan.end, holds, experiments, plan.planned_seconds)
+    return RoundPlan(
+        plan.id,
+        plan.sweep_id,
+        plan.start,
+        plan.end,
+        holds,
+        experiments,
+        plan.planned_seconds,
+        plan.false_alarm_charge,
+    )
 
 
 async def _decode_items(encoded_items: list[msgspec.Raw], item_type: type[Record]) -> tuple[Record, ...]:

@@ -69,8 +69,8 @@ class SweepDriver:
 
     async def run(self, leadership: Leadership) -> None:
         self._fence = leadership.fence
-        self._receivers = SweepReceivers(self._cluster, self._fence)
         self._rounds = SweepRounds(self._cluster, self._fence)
+        self._receivers = SweepReceivers(self._cluster, self._fence, self._rounds.false_alarms)
         self._diagnosis = self._cluster.create_diagnosis_work(self._rounds.amplitudes.values, self._fence)
         self._activator = FleetActivator(self._cluster, self._rounds, self._fence)
         self._reconciler = FleetReconciler(

@@ -22,6 +22,7 @@ from vantra.fleet.difference import list_unchanged_channels
 from vantra.fleet.topology import Topology
 from vantra.planning.rounds.policies import LagTotals, update_policies
 from vantra.planning.sweeps.changed_pairs import ChangedPairs
+from vantra.planning.sweeps.false_alarm_pool import FalseAlarmPool
 from vantra.planning.sweeps.returns import ReturnedLoops
 from vantra.planning.sweeps.succession import inherit_couplings
 from vantra.protocol.sweeps import Sweep, SweepProgress
@@ -37,13 +38,14 @@ RECEIVERS_PER_READ = 128
 
 
 class SweepReceivers:
-    def __init__(self, cluster: ClusterState, fence: Compare) -> None:
+    def __init__(self, cluster: ClusterState, fence: Compare, false_alarms: FalseAlarmPool) -> None:
         self.has_progress = asyncio.Event()
         self.fleet = cluster.fleets.current  # The driver sets the version whose pairs the states hold.
         # A reconciliation holds it exclusively, so that no other update uses a version that a state has left.
         self.fleet_lock = SharedLock()
         self._cluster = cluster
         self._fence = fence
+        self._false_alarms = false_alarms
         self._updater = ReceiverUpdater(cluster.receivers, [fence])
         self._mirror = Mirror(cluster.store, DEMAND_PREFIX, decode_demand, self._count_change)
         self.demands = self._mirror.values
@@ -56,7 +58,10 @@ class SweepReceivers:
 
     async def synchronize_demands(self) -> None:
         """Wait until `demands` reflects every save that has committed."""
+        finished_plans = self._false_alarms.pop_finished_plans()
         await self._wait_for_barrier()
+        for plan in finished_plans:
+            self._false_alarms.recover_grants(plan)
         if corrupt_ids := sorted(self._mirror.corrupt_names & self.fleet.topology.loops.keys()):
             await self.rebuild_demands(self.fleet.topology, corrupt_ids)
 
@@ -255,7 +260,8 @@ class SweepReceivers:
             await self._updater.update_receivers(topology, receiver_ids, partial(transform, topology))
         await self._wait_for_barrier()
 
-    def _count_change(self, _: str, old: ReceiverDemand | None, new: ReceiverDemand | None) -> None:
+    def _count_change(self, receiver: str, old: ReceiverDemand | None, new: ReceiverDemand | None) -> None:
+        self._false_alarms.update_demand(receiver, new)
         for demand, sign in ((old, -1), (new, 1)):
             if demand:
                 counts = self._pair_counts[demand.sweep_id]

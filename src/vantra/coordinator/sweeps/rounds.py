@@ -23,6 +23,7 @@ from vantra.fleet.compatibility import requires_new_rounds
 from vantra.fleet.model import Settings
 from vantra.fleet.patch import FleetPatch
 from vantra.planning.rounds.futility import FutilityTracker
+from vantra.planning.sweeps.false_alarm_pool import FalseAlarmPool
 from vantra.planning.sweeps.ledger import (
     DAY_SECONDS,
     WEEK_SECONDS,
@@ -62,6 +63,7 @@ class SweepRounds:
     def __init__(self, cluster: ClusterState, fence: Compare) -> None:
         self.ledger = SweepLedger(0)
         self.reservations = LeaderReservations(cluster.run_blocking)
+        self.false_alarms = FalseAlarmPool()
         self.reports = ReportTracker(cluster.store)
         self.amplitudes = cluster.amplitudes.create_mirror()
         self._cluster = cluster
@@ -105,10 +107,11 @@ class SweepRounds:
         self._finishing_round_ids = set(active_rounds)
         self.reservations = LeaderReservations(self._cluster.run_blocking)
         await self.reservations.reserve_rounds(active_rounds.values(), ())
+        self.false_alarms.load_charges(self.ledger, (x.index.plan for x in active_rounds.values()))
         return list(active_rounds.values())
 
     async def _replace_usage(self, sweep_id: int, round_id: int) -> RoundUsage:
-        """Replace a corrupt entry with a round that ends now, with the longest holds and a day's pushes."""
+        """Replace a corrupt entry with a round that ends now, and has used up every budget."""
         topology, now = (
             (await self._cluster.fleets.load_current()).topology,
             self._cluster.service_clock.get_time(),
@@ -119,7 +122,7 @@ class SweepRounds:
             )
             for loop in topology.loops.values()
         }
-        usage = RoundUsage(round_id, sweep_id, now, loops=loops)
+        usage = RoundUsage(round_id, sweep_id, now, loops=loops, false_alarm_charge=math.inf)
         require_commit(await self._repository.finish_round(usage, [self._fence]))
         return usage
 
@@ -162,6 +165,7 @@ class SweepRounds:
                 or len(experiment_ids) > MAX_CANCELLED_EXPERIMENT_COUNT
             ):
                 raise StaleStateError(f"version {head.version} of the fleet forbids round {plan.id}")
+            plan = self.false_alarms.charge_plan(plan)
             compares = [*context.compares, self.counter_guard, head_guard]
             times = dict.fromkeys(experiment_ids, self._cluster.service_clock.get_time())
             revision = require_commit(
@@ -239,12 +243,14 @@ class SweepRounds:
             tuple(sorted({x for hold in plan.holds for x in hold.unavailable_loops})),
             outcome.voided_push_ends if has_guardrails else {},
             plan.planned_seconds,
+            plan.false_alarm_charge,
         )
         if await self._repository.finish_round(usage, [self._fence, active_round.retained_guard]) is None:
             usage = require_commit(await self._repository.load_usage(plan.id))
         self.ledger.add_round(usage)
         self._finishing_round_ids.discard(plan.id)
         self.reservations.release_reservation(plan.id)
+        self.false_alarms.add_finished_plan(plan)
         return usage
 
     async def _wait_for_outcome(self, active_round: ActiveRound) -> RoundOutcome:

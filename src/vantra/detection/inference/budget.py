@@ -3,9 +3,14 @@
 Each pair starts with `false_alarm_rate`. An attempt that debits d is tested at level d / (1 + d),
 and a detection refunds the debit. On an uncoupled pair the expected payment is then at least the
 probability of a false detection, so the expected number of those cannot exceed the budget.
+
+A debit has a share of the pair's budget, and a grant in the round's plan. The receiver requests that grant
+from its own pool, and owes what exceeds it. `planning.sweeps.false_alarm_pool` keeps the sum of all
+receivers' pools above that of their debts. journal/false-alarm-pool.md has the whole argument.
 """
 
 from vantra.detection.evidence import Attempt, Evidence, PairEvidence
+from vantra.protocol.verdicts import FalseAlarmReport
 
 PAIR_SHARE = 0.4
 POOL_SHARE = 0.7
@@ -19,48 +24,68 @@ BOUND_PAIR_COUNT = 70
 MAX_BOUND_SCALE = 7.0
 
 
-def _compute_pool_debit(evidence: Evidence, false_alarm_rate: float) -> float:
+def compute_pool_debit(evidence: Evidence, false_alarm_rate: float) -> float:
+    """Return the most that one attempt takes from the receiver's own pool."""
     scale = min(max(len(evidence.pairs) / BOUND_PAIR_COUNT, 1.0), MAX_BOUND_SCALE)
     bound = scale * min(MAX_RATE_MULTIPLE * false_alarm_rate, MAX_POOL_DEBIT)
     return min(POOL_SHARE * evidence.false_alarm_pool, bound)
 
 
-def compute_next_level(evidence: Evidence, pair: PairEvidence, false_alarm_rate: float) -> float:
-    """Return the level at which the pair's next train would be tested."""
-    if pair.attempt:
-        return pair.attempt.level
-    debit = PAIR_SHARE * pair.false_alarm_budget + _compute_pool_debit(evidence, false_alarm_rate)
+def compute_level(pair: PairEvidence, grant: float) -> float:
+    """Return the level of a new attempt."""
+    debit = PAIR_SHARE * pair.false_alarm_budget + grant
     return debit / (1 + debit)
 
 
-def _debit_budget(evidence: Evidence, pair: PairEvidence, false_alarm_rate: float) -> float:
-    """Debit the pair and the pool for one attempt, and return the pool's part."""
-    pool_debit = _compute_pool_debit(evidence, false_alarm_rate)
-    evidence.false_alarm_pool -= pool_debit
-    pair.false_alarm_budget *= 1 - PAIR_SHARE
-    return pool_debit
+def is_first_attempt(pair: PairEvidence, false_alarm_rate: float) -> bool:
+    return pair.false_alarm_budget >= false_alarm_rate
 
 
 def start_attempt(
-    evidence: Evidence, pair: PairEvidence, channel: int, probe: int, sign: float, false_alarm_rate: float
+    evidence: Evidence,
+    pair: PairEvidence,
+    channel: int,
+    probe: int,
+    sign: float,
+    false_alarm_rate: float,
+    grant: float,
 ) -> Attempt:
     """Debit the budget. The debit is saved in the same transaction as the test's result."""
-    level = compute_next_level(evidence, pair, false_alarm_rate)
-    return Attempt(channel, probe, sign, level, level, _debit_budget(evidence, pair, false_alarm_rate))
+    level, is_first = compute_level(pair, grant), is_first_attempt(pair, false_alarm_rate)
+    pool_debit = min(compute_pool_debit(evidence, false_alarm_rate), grant)
+    evidence.false_alarm_pool -= pool_debit
+    evidence.false_alarm_account.debt += grant - pool_debit
+    evidence.false_alarm_account.attempt_count += is_first
+    pair.false_alarm_budget *= 1 - PAIR_SHARE
+    return Attempt(channel, probe, sign, level, level, pool_debit, loan=grant - pool_debit, is_first=is_first)
 
 
-def charge_aborted_train(evidence: Evidence, pair: PairEvidence, false_alarm_rate: float) -> None:
+def charge_aborted_train(
+    evidence: Evidence, pair: PairEvidence, false_alarm_rate: float, grant: float
+) -> None:
     """Spend the level of a train that is not tested."""
     if pair.attempt is None:
-        _debit_budget(evidence, pair, false_alarm_rate)
+        start_attempt(evidence, pair, 0, 0, 0.0, false_alarm_rate, grant)
     pair.attempt = None
 
 
 def refund_attempt(evidence: Evidence, attempt: Attempt) -> None:
     evidence.false_alarm_pool += attempt.pool_debit
+    evidence.false_alarm_account.debt -= attempt.loan
+    evidence.false_alarm_account.detection_count += attempt.is_first
 
 
 def transfer_unused_budget(evidence: Evidence, pair: PairEvidence) -> None:
     """Move a cleared pair's unused budget to the receiver's pool."""
     evidence.false_alarm_pool += TRANSFERRED_SHARE * pair.false_alarm_budget
     pair.false_alarm_budget = 0.0
+
+
+def build_report(evidence: Evidence) -> FalseAlarmReport:
+    account = evidence.false_alarm_account
+    return FalseAlarmReport(
+        evidence.false_alarm_pool - account.debt,
+        account.granted,
+        account.attempt_count,
+        account.detection_count,
+    )

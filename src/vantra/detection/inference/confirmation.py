@@ -201,9 +201,18 @@ def _build_trace(
 
 
 def confirm_suspect(
-    ledger: Ledger, suspect: Suspect, segment: Segment, look: int, push: CompletedPush, train: TrainDesign
+    ledger: Ledger,
+    suspect: Suspect,
+    segment: Segment,
+    look: int,
+    push: CompletedPush,
+    train: TrainDesign,
+    grant: float,
 ) -> tuple[cfar.EdgeResult, list[EvidenceTrace]] | None:
-    """Spend the pair's level on one train. Return the edges and the attempt's traces if it is a detection."""
+    """Spend the pair's level on one train. Return the edges and the attempt's traces if it is a detection.
+
+    A new attempt spends `grant`.
+    """
     channel, evidence = ledger.channels[suspect.channel], ledger.evidence
     sender, probe, effect = channel.tests[suspect.test].item()[:3]
     boundaries, pair = push.possible_edges.mean(axis=1) - segment.start, ledger.pairs[sender]
@@ -213,7 +222,7 @@ def confirm_suspect(
     attempt, pair.attempt = pair.attempt, None
     if attempt is None or (attempt.channel, attempt.probe) != (suspect.channel, probe):
         sign, rate = math.copysign(1.0, effect), ledger.settings.false_alarm_rate
-        attempt = budget.start_attempt(evidence, pair, suspect.channel, probe, sign, rate)
+        attempt = budget.start_attempt(evidence, pair, suspect.channel, probe, sign, rate, grant)
     shape = fit.model.get_shape(sender, probe)
     end = boundaries[-1] + fit.model.get_lag(sender).total_seconds
     first, last = fit.design.times.searchsorted([boundaries[0], math.inf if shape else end])

@@ -79,6 +79,8 @@ class Requests(NamedTuple):
     is_urgent: NDArray[np.bool_]  # It does not wait to be shared by more.
     ration_weights: NDArray[np.float32]  # Scales its progress. 0 unless its sender's time is rationed.
     holds_relays: NDArray[np.bool_]  # It is a train for which all loops on the channel's resources hold.
+    grants: NDArray[np.float32]  # The false-alarm budget for which a confirmation is sized.
+    may_borrow: NDArray[np.bool_]  # It can be shorter with a larger grant.
 
     @property
     def probe_keys(self) -> IntArray:
@@ -246,7 +248,8 @@ class RoundDemand:
         is_carried = np.zeros(len(fleet.senders.values), bool)  # By pair.
         self._washout_cells = np.zeros((len(fleet.senders.values), 2), np.int32)  # By pair: screening, train.
         self._priorities = np.full(len(fleet.senders.values), UNMAPPED_PRIORITY, np.int32)  # By pair.
-        self._is_exposed = np.zeros(len(fleet.senders.values), bool)  # By pair.
+        self._is_exposed, self._may_borrow = np.zeros((2, len(fleet.senders.values)), bool)  # By pair.
+        self._grants = np.zeros(len(fleet.senders.values), np.float32)  # By pair.
         self.is_unscreened = np.zeros(len(fleet.channel_loops), bool)  # By channel.
         for index, loop_id in enumerate(fleet.loop_ids):
             summary = request.demands.get(loop_id)
@@ -268,6 +271,9 @@ class RoundDemand:
                         self._priorities[slice(*fleet.senders.offsets[index : index + 2])] = (
                             summary.pair_priorities
                         )
+                    for sender, grant, may_borrow in payload.grants:
+                        pair = fleet.senders.offsets[index] + sender
+                        self._grants[pair], self._may_borrow[pair] = grant, may_borrow
                     for sender in payload.exposed_trains:
                         self._is_exposed[fleet.senders.offsets[index] + sender] = True
                     if summary.carried_senders and request.remaining_fraction > SHARED_DEADLINE_FRACTION:
@@ -380,6 +386,8 @@ class RoundDemand:
             np.zeros(len(rows), bool),
             np.zeros(len(rows), np.float32),
             (counts > 0) & ~self._is_exposed[pairs],
+            (counts > 0) * self._grants[pairs],
+            (counts > 0) & self._may_borrow[pairs],
         )
 
     def _compute_washout_limits(

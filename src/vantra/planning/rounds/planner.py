@@ -16,6 +16,7 @@ from vantra.planning.rounds.admission import admit_requests
 from vantra.planning.rounds.arrays import IntArray, gather_rows, reduce_groups
 from vantra.planning.rounds.demand import Requests, RoundDemand
 from vantra.planning.rounds.experiments import assign_experiment_ids, build_experiments, shift_round
+from vantra.planning.rounds.false_alarms import lend_budget, list_grants
 from vantra.planning.rounds.fleet import FleetArrays
 from vantra.planning.rounds.groups import group_requests, select_due_requests
 from vantra.planning.rounds.held_limit import mark_fitting_requests
@@ -64,6 +65,7 @@ class RoundPlanner:
         fleet = self._fleet
         if not len(requests.senders):
             return None
+        requests = lend_budget(fleet, request.false_alarm_funds, requests)
         jobs, request_jobs = shape_jobs(fleet, demand, requests, group_requests(fleet, demand, requests))
         problem = build_problem(fleet, demand, requests, request_jobs, jobs)
         if problem is None:
@@ -90,6 +92,7 @@ class RoundPlanner:
         unavailable_loops = demand.list_unavailable_neighbors(loops)
         covariates = self._list_covariates(demand, requests, hold_cells)
         retested_senders = self._list_retested_senders(requests)
+        grants = list_grants(fleet, request.false_alarm_funds, requests)
         holds = tuple(
             Hold(
                 fleet.loop_ids[loop],
@@ -100,6 +103,7 @@ class RoundPlanner:
                 tuple(sorted(covariates[loop].union(unavailable_loops.get(loop, ())))),
                 unavailable_loops.get(loop, ()),
                 retested_senders=tuple(sorted(retested_senders[loop])),
+                false_alarm_grants=grants[loop],
             )
             for loop, (start, end) in zip(loops.tolist(), times.tolist(), strict=True)
         )

@@ -32,6 +32,13 @@ class LoopConstraint(msgspec.Struct, frozen=True):
     remaining_budget_seconds: float = math.inf  # For this hold and all later ones of the sweep.
 
 
+class FalseAlarmFunds(msgspec.Struct, frozen=True):
+    """What the receivers of one planner can grant their confirmations."""
+
+    balance: float = 0.0
+    max_loan: float = 0.0  # For one attempt.
+
+
 class RoundRequest(msgspec.Struct, frozen=True, kw_only=True):
     round_id: int
     sweep_id: int
@@ -47,4 +54,5 @@ class RoundRequest(msgspec.Struct, frozen=True, kw_only=True):
     unproductive_round_count: float = 0.0  # Consecutive rounds that have decided no pair.
     remaining_fraction: float = 1.0  # Of the time from the sweep's start to its deadline.
     remaining_seconds: float = math.inf  # Of that time.
+    false_alarm_funds: FalseAlarmFunds = FalseAlarmFunds()
     seed: int = 0

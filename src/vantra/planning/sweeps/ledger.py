@@ -49,7 +49,8 @@ class RoundUsage(msgspec.Struct, frozen=True):
     unavailable_loops: tuple[str, ...] = ()  # Those that any hold names.
     # In a fleet with guardrails, by experiment id: the `compute_push_end` of each closed, voided experiment.
     voided_push_ends: dict[str, float] = {}
-    planned_seconds: HeldTime = {}  # As in `RoundPlan`.
+    planned_seconds: HeldTime = {}  # This and the next are as in `RoundPlan`.
+    false_alarm_charge: float = 0.0
 
 
 def compute_takeover_seconds(loop: Loop, settings: Settings) -> float:
@@ -165,6 +166,7 @@ class SweepLedger:
         self.round_ids: set[int] = set()
         self.totals = SweepProgress()
         self.last_hold_end = -math.inf  # Of any loop.
+        self.false_alarm_charge = 0.0
         self.restored_at = -math.inf  # The pulses before this time are unknown.
         self._unavailable_loops: set[str] = set()
         # By loop id, a flat sequence of (end, held seconds, pulse count).
@@ -186,6 +188,7 @@ class SweepLedger:
             return
         for loop_id, loop_usage in usage.loops.items():
             self.accounts.setdefault(loop_id, SweepAccount()).add_usage(loop_usage)
+        self.false_alarm_charge += usage.false_alarm_charge
         self._unavailable_loops.update(usage.unavailable_loops)
         totals, loops = self.totals, usage.loops.values()
         held_seconds = sum(loop.held_seconds for loop in loops)

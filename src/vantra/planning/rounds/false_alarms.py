@@ -1,0 +1,67 @@
+"""Grant the confirmations of a round their false-alarm budget, and shorten those that get a loan.
+
+A higher level takes a shorter train, and a detection returns its grant. So the receivers lend each other
+their pools, as far as the sweep has shown that its suspects are real.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable
+
+import numpy as np
+
+from vantra.experiment.trains import compute_needed_deflection, count_min_cells
+from vantra.planning.rounds.demand import Requests
+from vantra.planning.rounds.fleet import FleetArrays
+from vantra.planning.rounds.request import FalseAlarmFunds
+from vantra.protocol.verdicts import ReceiverDemand
+
+MAX_LOAN = 0.25  # A level of 0.2. Beyond it, a train's references and settling take longer than its cells.
+# Loans are limited so that at most this fraction of the reported couplings is expected to be false.
+MAX_FALSE_FRACTION = 0.01
+LENT_SHARE = 0.7  # Of the balance, in one round. The rest remains for the receivers' own requests.
+# A train holds a resource's members, so a round has at most about one confirmation per this many loops.
+LOOPS_PER_CONFIRMATION = 8
+FITTED_TERM_COUNT = 2  # Cells that a train spends on its level and its edges.
+
+
+def summarize_funds(demands: Iterable[ReceiverDemand], sweep_id: int) -> FalseAlarmFunds:
+    """Return the funds of the receivers of `demands`, which include those without open pairs."""
+    reports = [x.false_alarms for x in demands if x.sweep_id == sweep_id]
+    detection_count = sum(x.detection_count for x in reports)
+    failure_count = sum(x.attempt_count for x in reports) - detection_count
+    # At a debit of d, uncoupled suspects yield d false detections for each of their failures.
+    loan = min(MAX_FALSE_FRACTION * detection_count / (failure_count + 1), MAX_LOAN)
+    return FalseAlarmFunds(max(sum(x.balance for x in reports), 0.0), loan)
+
+
+def lend_budget(fleet: FleetArrays, funds: FalseAlarmFunds, requests: Requests) -> Requests:
+    """Return `requests` with the loans in their grants, and with the trains that suffice at those levels."""
+    count = min(float(requests.may_borrow.sum()), len(fleet.loop_ids) / LOOPS_PER_CONFIRMATION)
+    loan = min(funds.max_loan, LENT_SHARE * funds.balance / max(count, 1))
+    rows = np.flatnonzero(requests.may_borrow & (requests.grants < loan))
+    if not len(rows):
+        return requests
+    counts, min_counts = requests.cell_counts.copy(), requests.min_cell_counts.copy()
+    grants, cells = requests.grants.copy(), requests.cells.copy()
+    debits = grants[rows] + fleet.settings.false_alarm_rate  # At least those for which they are sized.
+    ratios = compute_needed_deflection(loan / (1 + loan)) / compute_needed_deflection(debits / (1 + debits))
+    min_counts[rows] = np.minimum(min_counts[rows], count_min_cells(loan / (1 + loan)))
+    needed_counts = np.ceil((counts[rows] - FITTED_TERM_COUNT) * ratios.clip(max=1) ** 2) + FITTED_TERM_COUNT
+    counts[rows], grants[rows] = np.maximum(needed_counts, min_counts[rows]), loan
+    cells[rows] = counts[rows] * requests.width_cells[rows]
+    return requests._replace(grants=grants, cell_counts=counts, min_cell_counts=min_counts, cells=cells)
+
+
+def list_grants(
+    fleet: FleetArrays, funds: FalseAlarmFunds, requests: Requests
+) -> dict[int, dict[str, float]]:
+    """Return `Hold.false_alarm_grants` by loop index, for a round that serves all of `requests`."""
+    rows, grants = np.flatnonzero(requests.grants), defaultdict[int, dict[str, float]](dict)
+    amounts = requests.grants[rows].astype(float)
+    if amounts.sum() > funds.balance:
+        amounts *= funds.balance / amounts.sum()
+    for receiver, sender, amount in zip(
+        requests.receivers[rows].tolist(), requests.senders[rows].tolist(), amounts.tolist(), strict=True
+    ):
+        grants[receiver][fleet.loop_ids[sender]] = amount
+    return grants
