@@ -81,6 +81,12 @@ def _list_receivers(
     tails = np.minimum(tails, np.maximum(compute_tail_limits(demand, requests), round_up(periods)))
     leads = references - lags // 2 - jobs.lead_cells[request_jobs] - 1
     leads = leads.clip(0, np.maximum(spare - tails, spare // 4))
+    # A retest that needs several holds uses each in full: first for its delay, and then for the reference
+    # before its pulses, without which a slow response looks like drift.
+    is_long = (requests.cells > demand.cap_cells[requests.receivers]) & ~requests.is_first
+    is_long &= ~jobs.is_train[request_jobs]
+    tails = np.where(is_long, np.maximum(tails, late), tails)
+    leads = np.where(is_long, (spare - tails).clip(0, references), leads)
     befores, afters = settling + 1 + leads, lengths + tails.clip(0, spare - leads)
     return Participants(request_jobs, requests.receivers, befores, afters)
 
