@@ -19,6 +19,8 @@ from vantra.planning.sweeps import reservations
 from vantra.planning.sweeps.graph_cut import assign_resources
 from vantra.planning.sweeps.partitions import split_partitions
 from vantra.protocol.rounds import Hold, RoundPlan
+from vantra.protocol.sweeps import Blackout
+from vantra.protocol.views import MAX_PAGE_SIZE
 from vantra.simulation.faults.runner import run_schedule
 from vantra.simulation.faults.schedule import (
     Fault,
@@ -27,10 +29,12 @@ from vantra.simulation.faults.schedule import (
     Target,
     generate_partitioned_schedule,
 )
+from vantra.simulation.generator import GeneratorOptions, generate_scenario
 from vantra.simulation.scenario import ChannelModel, Coupling, PlantModel, Scenario
+from vantra.simulation.scoring import score_run
 from vantra.simulation.timeline import Timeline, compute_peak_concurrency
 from vantra.simulation.virtual.deployment import Deployment, export_verdicts
-from vantra.simulation.virtual.runner import run_strictly
+from vantra.simulation.virtual.runner import run_simulation, run_strictly
 from vantra.store.partitions import PARTITIONS_KEY, load_partitions
 from vantra.store.sweeps import StaleStateError, SweepControl
 
@@ -266,3 +270,80 @@ def test_finished_partition_gets_the_lag_policy_of_a_later_one(monkeypatch):
 
     monkeypatch.setattr(requests, "_report_lags", report_long_delay)
     run_script(RING, script)
+
+
+async def update_policy(deployment, **fields):
+    async def save_policy(node):
+        await node.sweeps.set_policy(replace(await node.sweeps.get_policy(), **fields), "test")
+
+    await deployment.retry_request(save_policy)
+
+
+async def read_reasons(deployment):
+    page = await deployment.retry_request(lambda node: node.maps.list_pairs(limit=MAX_PAGE_SIZE))
+    return {(pair.sender, pair.receiver): pair.reason for pair in page.items if pair.reason}
+
+
+def test_every_partition_gets_its_borders_in_an_hour_a_day():
+    async def script(deployment):
+        await update_policy(deployment, blackouts=(Blackout("03:00", "02:00"),))
+        progress = (await deployment.wait_for_sweep(await deployment.start_sweep(), 20 * DAY)).progress
+        assert (progress.open_count, progress.undecided_count) == (0, 0)
+        assert all(2 * HOUR <= row.time % DAY <= 3 * HOUR for row in deployment.actuations if row.time > HOUR)
+
+    run_script(RING, script)
+
+
+def test_excluded_loops_cost_only_their_own_pairs_and_are_reported_once():
+    excluded_ids = tuple(f"own-feed-{index:02}" for index in range(0, 9, 2))
+
+    async def script(deployment):
+        await update_policy(deployment, excluded_loops=excluded_ids)
+        progress = (await deployment.wait_for_sweep(await deployment.start_sweep(), DAY)).progress
+        assert (progress.open_count, progress.blocking_loop_count) == (0, len(excluded_ids))
+        reasons = await read_reasons(deployment)
+        assert len(reasons) == 4 * len(excluded_ids) and set(reasons.values()) == {"loop_excluded"}
+
+    run_script(RING, script)
+
+
+def test_rounds_of_all_partitions_count_toward_a_loop_s_budget():
+    async def script(deployment):
+        await update_policy(deployment, weekly_hold_budget_seconds=400.0)
+        assert (await deployment.wait_for_sweep(await deployment.start_sweep(), 3 * DAY)).state.is_finished
+        assert set((await read_reasons(deployment)).values()) == {"hold_budget"}
+        holds = Timeline(deployment.actuations, []).holds.values()
+        assert 300 < max(sum(end - start for start, end in row if start > 60) for row in holds) <= 400
+
+    run_script(RING, script)
+
+
+def test_deadline_ends_the_partitions_that_wait_for_a_border():
+    async def script(deployment):
+        await update_policy(deployment, deadline_seconds=1.2 * HOUR)
+        sweep = await deployment.wait_for_sweep(await deployment.start_sweep(), DAY)
+        assert sweep.outcome == "unfinished" and sweep.finished_at - sweep.started_at <= 1.2 * HOUR
+        assert set((await read_reasons(deployment)).values()) == {"deadline"}
+
+    run_script(RING, script)
+
+
+def test_sweep_finishes_while_the_fleet_changes():
+    options = GeneratorOptions(24, 2, resource_multiplier=12, coupled_fraction=0.1, churn_fraction=0.1)
+    scenario = generate_scenario(options)
+    result = run_simulation(scenario, 1, uses_scripted_detector=True, partition_loop_count=6)
+    assert len(result.changes) > 10
+    assert score_run(scenario, result.build_record()).violations == []
+
+
+def test_large_fleet_without_a_cut_starts_as_soon_as_a_stop_ends():
+    async def script(deployment):
+        await asyncio.sleep(HOUR)
+        stop = await deployment.retry_request(lambda node: node.stops.create_stop(None, "test", "test"))
+        await deployment.start_sweep()
+        await asyncio.sleep(60)
+        await deployment.retry_request(lambda node: node.stops.clear_stop(stop.stop.id, "test"))
+        await asyncio.sleep(300)
+        assert deployment.nodes[0].coordinator.rounds.rounds
+
+    run_script([build_bridge(f"loop-{index}", "feed") for index in range(10)], script)

@@ -34,7 +34,7 @@ class LeaderReservations(Reservations):
         self._run_blocking = run_blocking
         self._has_changed = asyncio.Event()
         self._start_times: dict[str, float] = {}  # By partition id.
-        self._next_start_time = -math.inf
+        self._last_start = "", -math.inf, 0.0  # Its partition id, its time and its interval.
 
     async def reserve_rounds(
         self, active_rounds: Iterable[ActiveRound], finished_ids: Collection[int]
@@ -62,8 +62,10 @@ class LeaderReservations(Reservations):
         The time stands until the partition's next claim, also if a fleet change replaces its runner.
         """
         if partition_id not in self._start_times:
-            self._start_times[partition_id] = max(earliest_time, self._next_start_time)
-            self._next_start_time = self._start_times[partition_id] + interval_seconds
+            last_id, last_time, last_seconds = self._last_start
+            # A partition that could not use its interval does not wait for the end of it.
+            time = max(earliest_time, last_time + last_seconds * (last_id != partition_id))
+            self._start_times[partition_id], self._last_start = time, (partition_id, time, interval_seconds)
         return self._start_times[partition_id]
 
     def claim_locks(self, partition_id: str, topology: Topology, request: LockRequest) -> Claim | None:
