@@ -6,6 +6,8 @@ import math
 import pytest
 
 from tests.coordinator.scripted_cluster import build_fleet, run_on_cluster
+from vantra.coordinator.sweeps.fleet_change import FleetActivator
+from vantra.coordinator.sweeps.rounds import SweepRounds
 from vantra.fleet.model import Channel, Loop
 from vantra.protocol.messages import (
     ClockRequest,
@@ -135,3 +137,22 @@ async def test_watchdog_does_not_end_the_silence_of_its_loop(cluster):
     watchdog.send_message(ClockRequest(0))
     await asyncio.sleep(1)
     assert [alarm.is_silence for alarm in cluster.nodes[1].presence.list_alarms("monitor")] == [True]
+
+
+@pytest.mark.parametrize("watch_delay", [0, 1000])
+@run_on_cluster
+async def test_new_guardrail_binds_a_saved_round_also_on_a_node_whose_watch_stalls(cluster, watch_delay):
+    await cluster.start_fleet()
+    (leader,) = (node for node in cluster.nodes.values() if node.is_leader)
+    index = next(index for index, node in cluster.nodes.items() if node is not leader)
+    fence = leader.election.leadership.fence
+    leader.tasks.start_task(FleetActivator(leader, SweepRounds(leader, fence), fence).run())
+    sender = await cluster.connect_agent(index, "a")
+    (experiment,) = await cluster.save_round("a", delay=5, duration=80)
+    cluster.links[index].watch_delays["fleet/head"] = watch_delay
+    assert not (await leader.fleets.apply_fleet(build_fleet(MONITOR))).is_pending
+    assert isinstance(await sender.acquire_lease(experiment), LeaseDenied)  # Nobody watches the guardrail.
+    monitor = await cluster.connect_agent(index, "monitor")
+    monitor.send_message(GuardrailHeartbeat())
+    await asyncio.sleep(0.5)
+    assert isinstance(await sender.acquire_lease(experiment), LeaseGranted)

@@ -22,9 +22,9 @@ from vantra.fleet.validation import PatchValidator
 from vantra.protocol.fleets import PendingChange, PendingChanges, PendingReason
 from vantra.protocol.sweeps import ConflictError
 from vantra.protocol.views import FleetUpdate
-from vantra.store.fleet_queue import QUEUE_STATUS_KEY, FleetQueue, QueueRepository
+from vantra.store.fleet_queue import QUEUE_STATUS_KEY, FleetQueue, QueueRepository, decode_status
 from vantra.store.fleets import FleetHead, FleetRecord, FleetRepository
-from vantra.store.interface import Compare, Store
+from vantra.store.interface import Compare, Entry, Store
 from vantra.store.mirror import follow_prefix
 
 ACTIVATION_TIMEOUT_SECONDS = 5.0
@@ -185,16 +185,17 @@ class FleetRequests:
                 asyncio.timeout(ACTIVATION_TIMEOUT_SECONDS),
                 aclosing(follow_prefix(self._store, QUEUE_STATUS_KEY)) as updates,
             ):
-                async for _ in updates:
-                    queue = await self._queue.load_queue()
-                    if version in queue.requests:
+                async for update in updates:
+                    entries = [Entry(x.key, x.value, x.revision) for x in update.changes if x.value]
+                    if not entries or (status := decode_status(entries[-1])).examined_version < version:
                         continue
-                    if not queue.pending.overlaps_patch(patch):
-                        await self._resolve_head(queue.head, queue.head_guard)
+                    if not (
+                        status.changes.count
+                        and (await self._queue.load_queue()).pending.overlaps_patch(patch)
+                    ):
+                        await self._resolve_head(*await FleetRepository(self._store).load_head())
                         return None
-                    changes = tuple(
-                        x for x in queue.status.changes.items if not x.loop or x.loop in patch.loops
-                    )
+                    changes = tuple(x for x in status.changes.items if not x.loop or x.loop in patch.loops)
                     if not any(change.reason in _BRIEF_REASONS for change in changes):
                         break
         return changes

@@ -104,13 +104,17 @@ class RoundFeed(Observable[[ActiveRound]]):
             if active_round is None:
                 if (entry := await self.repository.load_plan(round_id)) is None:
                     return
+                if header.fleet_version > self.fleets.version:  # Its sessions need their loops' new entries.
+                    await self.fleets.load_current()
                 fleet = await self.fleets.load_version(header.fleet_version)
                 index = await self._run_blocking(RoundIndex, fleet.topology, await decode_plan(entry.value))
                 active_round = self.rounds[round_id] = ActiveRound(fleet, index, entry.revision)
             active_round.cancelled_at, active_round.is_futile = header.cancelled_at, header.is_futile
             active_round.cancelled_experiments = header.cancelled_experiments
             active_round.held_quota = header.held_quota
-            if not active_round.is_cancelled:
+            if not active_round.is_cancelled and active_round.open_guard.revision != change.revision:
+                self._notify_listeners(active_round)  # A revocation does not wait for the read.
+                await self.fleets.load_current()  # The leader rewrites a header after a new guardrail.
                 active_round.open_guard = Compare(change.key, change.revision)
         if active_round.is_cancelled or active_round.is_finished:
             active_round.is_closed.set()

@@ -64,7 +64,7 @@ def build_counter_put(counter: QueueCounter) -> Put:
     return Put(QUEUE_COUNTER_KEY, _COUNTER_CODEC.encode(counter))
 
 
-def _decode_status(entry: Entry | None) -> QueueStatus:
+def decode_status(entry: Entry | None) -> QueueStatus:
     """The leader's next examination replaces a corrupt status."""
     return decode_optional(entry, _STATUS_CODEC.decode) or QueueStatus()
 
@@ -96,12 +96,12 @@ class QueueRepository:
         pending = patches.pop(_PENDING_KEY, FleetPatch())
         requests = {int(key.removeprefix(_REQUEST_PREFIX)): patch for key, patch in patches.items()}
         return FleetQueue(
-            head, head_guard, counter, counter_guard, _decode_status(status_entry), pending, requests
+            head, head_guard, counter, counter_guard, decode_status(status_entry), pending, requests
         )
 
     async def load_status(self) -> tuple[QueueStatus, QueueCounter | None]:
         status, counter = await self._store.get_many([QUEUE_STATUS_KEY, QUEUE_COUNTER_KEY])
-        return _decode_status(status), _COUNTER_CODEC.decode(counter.value) if counter else None
+        return decode_status(status), _COUNTER_CODEC.decode(counter.value) if counter else None
 
     async def save_request(
         self,

@@ -22,9 +22,10 @@ from vantra.coordinator.sweeps.rounds import SweepRounds
 from vantra.coordinator.tasks import wait_for_event
 from vantra.detection.receiver import summarize_channels
 from vantra.fleet.difference import compute_patch_difference
-from vantra.fleet.patch import FleetPatch
+from vantra.fleet.patch import FleetPatch, merge_patches
 from vantra.fleet.topology import Topology
 from vantra.planning.sweeps.patch_review import PatchReview, review_patch, split_patch
+from vantra.planning.sweeps.scope import list_guarded_resources
 from vantra.planning.sweeps.succession import find_successors
 from vantra.protocol.fleets import PendingChange, PendingChanges, PendingReason
 from vantra.protocol.records import Lease, LeaseState
@@ -66,8 +67,8 @@ class FleetActivator:
         self._cluster = cluster
         self._rounds = rounds
         self._fence = fence
-        self._reasons: set[PendingReason] = set()  # Of the last examination.
-        self._has_pending_settings = False
+        self._waits: _Waits = {}  # Of the last examination.
+        self._reasons: set[PendingReason] = set()  # Those in `_waits`.
         self._has_claimed_rounds = False
         self._is_due = asyncio.Event()
         self._started_count = self._finished_count = 0  # Examinations.
@@ -75,6 +76,7 @@ class FleetActivator:
 
     async def run(self) -> None:
         self._cluster.rounds.add_listener(self._notice_round)
+        self._cluster.quarantines.add_listener(self._notice_lease)
         try:
             async with asyncio.TaskGroup() as group:
                 group.create_task(self._examine_continuously())
@@ -83,6 +85,7 @@ class FleetActivator:
                         self._is_due.set()
         finally:
             self._cluster.rounds.remove_listener(self._notice_round)
+            self._cluster.quarantines.remove_listener(self._notice_lease)
 
     async def wait_for_activation(self) -> None:
         """Return once the changes that waited for a finished round are in force, and no settings wait."""
@@ -92,11 +95,15 @@ class FleetActivator:
             self._is_due.set()
         async with self._has_finished:
             await self._has_finished.wait_for(
-                lambda: self._finished_count >= count and not self._has_pending_settings
+                lambda: self._finished_count >= count and None not in self._waits
             )
 
-    def _notice_round(self, _: ActiveRound) -> None:
-        if PendingReason.ROUND in self._reasons:
+    def _notice_round(self, active_round: ActiveRound) -> None:
+        if PendingReason.ROUND in self._reasons and active_round.is_closed.is_set():
+            self._is_due.set()
+
+    def _notice_lease(self, sender: str) -> None:
+        if sender in self._waits or None in self._waits:
             self._is_due.set()
 
     async def _examine_continuously(self) -> None:
@@ -127,7 +134,7 @@ class FleetActivator:
         async with rounds.write_lock:
             queue = await cluster.fleets.queue.load_queue(MAX_REQUEST_COUNT)
             if not queue.requests and queue.pending.is_empty:
-                rounds.restrictions, self._reasons, self._has_pending_settings = FleetPatch(), set(), False
+                rounds.restrictions, self._waits, self._reasons = FleetPatch(), {}, set()
                 return
             if not self._has_claimed_rounds:
                 await rounds.claim_counter()
@@ -142,12 +149,13 @@ class FleetActivator:
             # No round may have been saved since the feed was read.
             compares = [self._fence, rounds.counter_guard]
             await self._activate_patch(queue, current, ready, pending.is_empty, compares)
+            await self._fence_guardrails(merge_patches([ready, *queue.requests.values()]))
             rounds.restrictions = split_patch(current.topology, review.restrictions, waits.keys())[1]
             version = max([queue.status.examined_version, *queue.requests])
             status = QueueStatus(version, self._summarize_waits(waits, queue.status.changes))
             if queue.requests or (pending, status) != (queue.pending, queue.status):
                 require_commit(await cluster.fleets.queue.replace_requests(queue, pending, status, compares))
-        self._reasons, self._has_pending_settings = {reason for reason, _ in waits.values()}, None in waits
+        self._waits, self._reasons = waits, {reason for reason, _ in waits.values()}
         if version < queue.counter.requested_version:
             self._is_due.set()
 
@@ -222,6 +230,18 @@ class FleetActivator:
             await repository.activate_delta(queue.head, delta, [*compares, queue.head_guard], operations)
         )
         await cluster.fleets.load_current()
+
+    async def _fence_guardrails(self, patch: FleetPatch) -> None:
+        """Rewrite the headers of the rounds that push on a guardrail of `patch`.
+
+        A node whose watches lag then grants no lease in them before it has loaded the fleet in force.
+        """
+        feed, now = self._cluster.rounds, self._cluster.service_clock.get_time()
+        resources = sorted(list_guarded_resources(filter(None, patch.loops.values())))
+        for round_id, active_round in list(feed.rounds.items()):
+            if not active_round.is_closed.is_set() and active_round.index.list_experiments_on(resources, ""):
+                revision = await feed.repository.cancel_experiments(round_id, (), now, [self._fence])
+                await feed.wait_for_revision(require_commit(revision))
 
     async def _load_noise_units(self, old: Topology, patch: FleetPatch) -> dict[str, dict[str, float]]:
         noise_units = {}
