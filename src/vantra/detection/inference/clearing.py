@@ -151,7 +151,6 @@ def decide_tests(
         RuleId.MEAN: (is_pending & is_bounded).any(axis=1),
         RuleId.DELAY: (is_pending | is_unexplained).any(axis=1),
         RuleId.VARIANCE: has_spread,
-        RuleId.RAW_READINGS: coincidences.scores > MAX_COINCIDENCE_SCORE,
         RuleId.EVENT_RATE: is_coincident,
     }
     return Clearances(

@@ -228,6 +228,8 @@ def _is_caused(channel: ChannelState, codes: Sequence[float]) -> bool:
 def restore_caused_values(channel: ChannelState) -> bool:
     """Treat each error code as a reading if a push changes its rate. Return whether there is one."""
     model, sensor = channel.model, channel.model.sensor
+    if any(x.raw_responses for x in model.neighbors.values()):
+        return False  # The raw readings describe the response, and most readings may be codes.
     codes = sensor.list_error_codes()
     caused = [x for values in _list_value_sets(codes) if _is_caused(channel, values) for x in values]
     if caused:

@@ -14,13 +14,14 @@ from vantra.detection.channel import ChannelState
 from vantra.detection.evidence import RawResponse, Segment
 from vantra.detection.inference import cfar
 from vantra.detection.signal.design import compute_median
-from vantra.detection.signal.raw_views import RawView
+from vantra.detection.signal.raw_views import RawView, unwrap_counter
 from vantra.detection.signal.responses import list_unit_pulses
 from vantra.experiment.lag import FloatArray
 from vantra.experiment.trains import MAX_CELL_COUNT, MIN_CELL_COUNT
 from vantra.protocol.verdicts import EvidenceTrace
 
 REFERENCE_COUNT = 3  # Readings before the first cell, and after the response to the last one.
+BLOCKS_PER_CELL = 2
 MIN_RAW_CELL_COUNT = 6  # The planner narrows the cells of a train until this many fit a hold.
 
 
@@ -45,6 +46,8 @@ class RawTrain:
     ) -> None:
         self._segment, self._view, self._trial_seconds = segment, view, channel.trial_seconds
         self._steps = list_unit_pulses(np.column_stack([boundaries, np.full(len(boundaries), math.inf)]))
+        self._first_edge, self._period_seconds = boundaries[0] + view.delay, channel.period_seconds
+        self._block_seconds = (boundaries[1] - boundaries[0]) / BLOCKS_PER_CELL
         (times, values), (code_times, codes) = segment.get_readings(), segment.get_codes()
         margin = REFERENCE_COUNT * channel.period_seconds
         # The segment ends before a later train, but its error codes do not.
@@ -62,9 +65,21 @@ class RawTrain:
 
     def measure_steps(self, scale: float) -> cfar.Steps:
         """Return the equations for effects in units of `scale`."""
-        series = self._view.transform_readings(self.values - self._level) / scale
+        values = self.values - self._level
+        if self._view.is_counter:
+            values = unwrap_counter(self.times, values, self._period_seconds)
+        series = self._view.transform_readings(values) / scale
         templates = self._view.compute_templates(self.times, self._steps, self._trial_seconds)
-        series, templates = series - series.mean(), templates - templates.mean(axis=1, keepdims=True)
+        # The test weighs schedules as if the noise were white, which holds for the sums of long blocks.
+        blocks = np.floor((self.times[1:] - self._first_edge) / self._block_seconds)
+        starts = np.flatnonzero(np.diff(blocks, prepend=-math.inf))
+        weights = np.diff(starts, append=len(blocks)) ** -0.5
+        series, templates = (
+            weights * np.add.reduceat(x - x.mean(axis=-1, keepdims=True), starts, axis=-1)
+            for x in (series, templates)
+        )
+        noise = math.sqrt(series @ series / len(series)) or 1.0  # With the response, so it errs upward.
+        series, templates = series / noise, templates / noise
         return cfar.Steps(templates @ templates.T, templates @ series, series)
 
     def replace_readings(

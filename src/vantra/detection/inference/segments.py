@@ -8,7 +8,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from vantra.detection.channel import ChannelState
-from vantra.detection.evidence import EXPLORER_DTYPE, LOOK_DTYPE, PULSE_DTYPE, ParameterLog, Segment
+from vantra.detection.evidence import (
+    EXPLORER_DTYPE,
+    LOOK_DTYPE,
+    MIN_READING_COUNT,
+    PULSE_DTYPE,
+    ParameterLog,
+    Segment,
+)
 from vantra.detection.inference import phases
 from vantra.detection.inference.coincidence import EVENT_SCORE
 from vantra.detection.inference.exact_values import add_codes, ingest_exact_values
@@ -198,8 +205,10 @@ class SegmentBuilder:
                 values[is_kept],
                 codes[:, ~_mark_intervals(codes[0], unmodelled)],
             )
+        # The rule on raw readings uses the error codes. Voiding the looks that meet them would bias it.
+        raw_times = np.union1d(times, codes[0]) if len(times) >= MIN_READING_COUNT else times
         # A delay moves the guard cells of a ramp back over the closing phase, in every repetition.
-        neutral_times = np.union1d(times, last_times)
+        neutral_times = np.union1d(raw_times, last_times)
         neutral_times = neutral_times[~_mark_intervals(neutral_times, pushes)]
         looks: list[tuple[int, int, bool]] = []
         pulses, look_pushes, voids = [], [], []
@@ -220,7 +229,9 @@ class SegmentBuilder:
                 voids.append((push, VoidReason.CONTAMINATED))
                 is_valid = False
             is_long = is_valid and phases.is_long_enough(push, channel.trial_seconds)
-            flags = [is_long and phases.has_complete_phases(push, x, times, neutral_times) for x in indexes]
+            flags = [
+                is_long and phases.has_complete_phases(push, x, raw_times, neutral_times) for x in indexes
+            ]
             if is_valid and not any(flags):
                 voids.append((push, VoidReason.MISSING_PHASE))
             looks += [(sender, probe, flag) for probe, flag in zip(indexes, flags, strict=True)]

@@ -19,6 +19,9 @@ from vantra.experiment.lag import FloatArray
 # An effect is the change after a push of this many trials, because a level may never settle.
 HORIZON_TRIALS = 10
 RAMP_TRIALS = 1e4  # A response with this time constant is a ramp.
+MIN_RISE_COUNT = 3  # Pulses whose scatter gives an error.
+MIN_GAP_TRIALS = 2.5  # Before a pulse, so that its rise does not include the fall of the previous one.
+NUISANCE_SCORE = 4.0  # In standard errors. Chance seldom gives any of the tests more.
 
 IndexArray = NDArray[np.intp]
 
@@ -30,7 +33,7 @@ class RawView(msgspec.Struct, array_like=True, frozen=True):
     whitening: float  # The fraction of the previous reading that is subtracted; 1 tests the changes.
     time_constant: float  # Of the expected response, in seconds, as is the delay.
     delay: float
-    clips_changes: bool = False  # `limit` applies to the changes instead, which removes a counter's wraps.
+    is_counter: bool = False  # The readings are those of `unwrap_counter`.
 
     def filter_series(self, values: FloatArray) -> FloatArray:
         """Whiten along the last axis, which loses the first value."""
@@ -38,10 +41,7 @@ class RawView(msgspec.Struct, array_like=True, frozen=True):
 
     def transform_readings(self, values: FloatArray) -> FloatArray:
         """`values` count from their usual level. Missing ones are NaN, and stay so."""
-        if not self.clips_changes:
-            return self.filter_series(values.clip(-self.limit, self.limit))
-        changes = self.filter_series(values)
-        return np.asarray((changes - np.nanmedian(changes)).clip(-self.limit, self.limit))
+        return self.filter_series(values.clip(-self.limit, self.limit))
 
     def compute_responses(self, times: FloatArray, pulses: FloatArray, trial_seconds: float) -> FloatArray:
         """Return the responses to an effect of 1, by input. `pulses` is for `responses.compute_responses`."""
@@ -51,6 +51,31 @@ class RawView(msgspec.Struct, array_like=True, frozen=True):
 
     def compute_templates(self, times: FloatArray, pulses: FloatArray, trial_seconds: float) -> FloatArray:
         return self.filter_series(self.compute_responses(times, pulses, trial_seconds))
+
+
+class RawSize(msgspec.Struct, array_like=True, frozen=True):
+    """The change of the readings after a push of `seconds`, in the channel's unit."""
+
+    effect: float
+    error: float
+    seconds: float
+
+
+def unwrap_counter(
+    times: FloatArray,
+    values: FloatArray,
+    period_seconds: float,
+    is_used: NDArray[np.bool_] | bool = True,
+    is_neutral: NDArray[np.bool_] | bool = True,
+) -> FloatArray:
+    """Return what a counter has gained beyond its usual rate, without its wraps, resets and gaps.
+
+    Of the changes between the readings, `is_used` selects those to keep, and `is_neutral` the usual ones.
+    """
+    changes, is_regular = np.diff(values), np.rint(np.diff(times) / period_seconds) == 1
+    usual = np.median(changes[is_regular & is_neutral] if (is_regular & is_neutral).any() else changes)
+    is_regular &= np.sign(np.sign(changes).sum()) * changes >= -abs(usual)
+    return np.append(0.0, ((changes - usual) * (is_regular & is_used)).cumsum())
 
 
 class RawHold(NamedTuple):
@@ -100,11 +125,24 @@ class RawRegression:
         squares = np.nansum(_center_rows(values) ** 2)
         return max(1 - float(np.nansum(np.diff(values) ** 2) / (2 * squares + 1e-30)), 0.0)
 
-    def measure_change_quantile(self, level: float) -> float:
-        """Return a quantile of the distances of the changes from their median."""
-        changes = np.diff(self._values)
-        changes = changes[~np.isnan(changes)]
-        return float(np.quantile(np.abs(changes - np.median(changes)), level))
+    def measure_rise(self, test: int) -> RawSize | None:
+        """Return the mean change over the test's long pulses, which assumes no shape; None without enough."""
+        pulses = []
+        for hold in self._holds:
+            for look, start, end, _ in hold.pulses.tolist():
+                gap = start - hold.pulses[:, 2][hold.pulses[:, 2] <= start].max(initial=hold.times[0])
+                is_long = end - start > (HORIZON_TRIALS - 1) * self._trial_seconds
+                if hold.tests[int(look)] == test and is_long and gap > MIN_GAP_TRIALS * self._trial_seconds:
+                    pulses.append((hold, start, end - start))
+        if len(pulses) < MIN_RISE_COUNT:
+            return None
+        seconds = sorted(width for *_, width in pulses)[min(len(pulses) // 2, len(pulses) - MIN_RISE_COUNT)]
+        rises = [
+            np.diff(hold.values[hold.times.searchsorted([start, start + seconds]) - 1])
+            for hold, start, width in pulses
+            if width > seconds - self._trial_seconds / 2
+        ]
+        return RawSize(float(np.mean(rises)), float(np.std(rises, ddof=1)) / math.sqrt(len(rises)), seconds)
 
     def _sum_by_test(self, values: FloatArray) -> FloatArray:
         sums = np.zeros((self._test_count, *values.shape[1:]))
@@ -119,6 +157,18 @@ class RawRegression:
                 part = view.compute_templates(times, pulses, self._trial_seconds)
                 templates[row : row + len(tests), : part.shape[1]] = part - part.mean(axis=1, keepdims=True)
                 row += len(tests)
+        estimates = self._regress_series(series, templates)
+        scores = np.abs(estimates.effects) / estimates.errors
+        if scores.max() < NUISANCE_SCORE or self._test_count == 1:
+            return estimates
+        # The clearest response lies in the other tests' references, and would give them the opposite sign.
+        is_clearest = np.arange(self._test_count) == scores.argmax()
+        looks = is_clearest[self._look_tests]
+        series[self._look_holds[looks]] -= estimates.effects[is_clearest] * templates[looks]
+        return RawEstimates(*np.where(is_clearest, estimates, self._regress_series(series, templates)))
+
+    def _regress_series(self, series: FloatArray, templates: FloatArray) -> RawEstimates:
+        """`series` is by hold, and `templates` by look."""
         energies, products = (templates**2).sum(axis=1), (templates * series[self._look_holds]).sum(axis=1)
         information = self._sum_by_test(energies) + 1e-30
         effects = self._sum_by_test(products) / information

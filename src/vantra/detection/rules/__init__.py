@@ -1,0 +1,1 @@
+"""The independent rules that precede a clearance. See `interface` and `combination`."""

@@ -1,0 +1,82 @@
+"""The rule on raw readings: what the model drops or explains away must not depend on the push."""
+
+import numpy as np
+import pytest
+
+from tests.detection.physical_plants import (
+    Compressor,
+    InvertingGain,
+    Relay,
+    SlidingMedian,
+    WrappingCounter,
+    build_sweep,
+)
+from tests.detection.response_plant import Response, ResponseSweep, find_effect
+from vantra.detection.rules import raw_readings
+from vantra.detection.rules.interface import Bound
+from vantra.detection.signal.raw_views import RawHold, RawRegression, RawView, unwrap_counter
+
+SEEDS = range(3)
+
+
+@pytest.mark.parametrize(
+    ("create_model", "expected"), [(Compressor, 30), (SlidingMedian, 20), (WrappingCounter, None)]
+)
+def test_response_that_no_lag_describes_is_confirmed_and_sized(create_model, expected):
+    for seed in SEEDS:
+        verdict = build_sweep(create_model(), seed).run_rounds(60)["a", "b"]
+        assert verdict.coupled, seed
+        effect = find_effect(verdict, 0)
+        size = expected or 0.2 * effect.longest_push_seconds
+        assert effect.effect == pytest.approx(size, rel=0.25, abs=3 * effect.effect_error), seed
+
+
+@pytest.mark.parametrize("create_model", [Compressor, WrappingCounter])
+def test_model_alone_clears_these_responses(create_model, monkeypatch):
+    monkeypatch.setattr(
+        raw_readings, "evaluate_rule", lambda _, x: dict.fromkeys(x.indexes.tolist(), Bound())
+    )
+    verdicts = (build_sweep(create_model(), seed).run_rounds(20).get(("a", "b")) for seed in SEEDS)
+    assert any(verdict and not verdict.coupled for verdict in verdicts)
+
+
+def test_level_that_does_not_return_is_never_cleared():
+    for seed in range(6):
+        sweep = build_sweep(Relay(), seed)
+        verdict = sweep.run_rounds(12).get(("a", "b"))
+        assert verdict.coupled if verdict else sweep.states["b"].open_senders == ("a",), seed
+
+
+def test_uncoupled_sender_of_cycling_equipment_is_cleared():
+    for seed in SEEDS:
+        assert not build_sweep(Compressor(gain=0), seed).run_rounds(40)["a", "b"].coupled, seed
+
+
+def test_ordinary_channels_need_no_raw_regression(monkeypatch):
+    monkeypatch.setattr(raw_readings, "RawRegression", None)
+    verdicts = ResponseSweep("abcd", [Response("ab", 100), Response("cb", 4)], 0).run_to_deadline()
+    assert {pair for pair, verdict in verdicts.items() if verdict.coupled} == {"ab", "cb"}
+    assert len(verdicts) == 12
+
+
+def test_harm_stays_listed_after_the_response_changes_its_sign():
+    for seed in SEEDS:
+        verdict = build_sweep(InvertingGain(), seed).run_rounds(20)["a", "b"]
+        assert sorted(x.effect for x in verdict.effects) == pytest.approx([-20, 20], abs=3), seed
+
+
+@pytest.mark.parametrize("whitening", [0.0, 0.9])
+def test_error_holds_for_readings_that_switch_between_two_levels(whitening):
+    rng, times, scores = np.random.default_rng(0), 15.0 * np.arange(120), []
+    pulses = np.array([(0, 150, 600, 1), (0, 1050, 1500, 1)], float)
+    for _ in range(200):
+        levels = 100.0 * ((rng.random((4, 120)) < 0.05).cumsum(axis=1) % 2)
+        holds = [RawHold(times, x, pulses, np.array([0])) for x in levels]
+        estimates = RawRegression(holds, 1, 15.0).estimate_effects(RawView(100.0, whitening, 150.0, 0.0))
+        scores.append(estimates.effects[0] / estimates.null_errors[0])
+    assert np.std(scores) == pytest.approx(1, abs=0.2)
+
+
+def test_unwrapped_counter_has_neither_wraps_nor_gaps():
+    times, counts = np.array([0, 1, 2, 3, 4, 8, 9, 10.0]), np.array([70, 80, 90, 0, 13, 60, 70, 80.0])
+    assert unwrap_counter(times, counts, 1.0).tolist() == [0, 0, 0, 0, 3, 3, 3, 3]
