@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Awaitable, Callable, Iterator, Mapping
 from contextlib import aclosing, suppress
+from functools import partial
 from itertools import islice
 from typing import NamedTuple
 
@@ -84,7 +85,7 @@ class FleetRequests:
         current, pending = await self._resolve_head(queue.head, queue.head_guard), queue.merge_patches()
         topology = current.topology
         if not pending.is_empty:
-            topology = await self._run_blocking(topology.apply_patch, pending)
+            topology = await self._run_blocking(partial(topology.apply_patch, pending, sorts_loops=False))
         return NewestFleet(queue, current, pending, topology)
 
     async def load_pending_changes(self) -> PendingChanges:

@@ -49,9 +49,9 @@ def merge_patches(patches: Iterable[FleetPatch]) -> FleetPatch:
     return FleetPatch(loops, resources, settings, versions)
 
 
-def update_entries(entries: Mapping[str, _Entry], updates: Mapping[str, _Entry | None]) -> dict[str, _Entry]:
+def update_entries(entries: dict[str, _Entry], updates: Mapping[str, _Entry | None]) -> dict[str, _Entry]:
     """Return a copy of `entries` with `updates`. New keys come last."""
-    result = dict(entries)
+    result = entries.copy()
     for key, entry in updates.items():
         if entry is None:
             result.pop(key, None)

@@ -1,7 +1,8 @@
 """Indexes over a validated fleet: which loop can reach which."""
 
 import copy
-from collections.abc import Collection, Mapping, Sequence
+import itertools
+from collections.abc import Collection, Iterable, Mapping, Sequence
 
 import msgspec
 from msgspec.structs import replace
@@ -9,6 +10,9 @@ from msgspec.structs import replace
 from vantra.fleet.model import Fleet, Loop, Parameter, Resource, Settings
 from vantra.fleet.patch import FleetPatch, update_entries
 from vantra.fleet.probes import Level
+
+# Two topologies that are more patches apart are compared loop by loop.
+MAX_LINEAGE_LENGTH = 64
 
 
 class UnitChange(msgspec.Struct, frozen=True, array_like=True):
@@ -28,6 +32,13 @@ class ProbeChange(msgspec.Struct, frozen=True, array_like=True):
     parameters: dict[str, Parameter]
     probes: tuple[dict[str, Level], ...]
     time: float
+
+
+class _Step:
+    """Identifies a topology without keeping it in memory, and has the loops that its patch named."""
+
+    def __init__(self, loop_ids: tuple[str, ...]) -> None:
+        self.loop_ids = loop_ids
 
 
 def _index_exclusion_groups(settings: Settings) -> dict[str, list[str]]:
@@ -51,6 +62,7 @@ class Topology:
         """The changes are those of earlier fleet versions, by loop id and the oldest first."""
         self.unit_changes = unit_changes or {}
         self.probe_changes = probe_changes or {}
+        self._lineage: tuple[_Step, ...] = (_Step(()),)  # The last is this topology's own.
         self.fleet = fleet
         self.settings = fleet.settings
         self.loops: dict[str, Loop] = {loop.id: loop for loop in sorted(fleet.loops, key=lambda x: x.id)}
@@ -70,14 +82,23 @@ class Topology:
         patch: FleetPatch,
         unit_changes: Mapping[str, Sequence[UnitChange]] | None = None,
         probe_changes: Mapping[str, Sequence[ProbeChange]] | None = None,
+        *,
+        sorts_loops: bool = True,
     ) -> "Topology":
-        """Return the topology of the patched fleet. Only the changed resources are indexed again."""
+        """Return the topology of the patched fleet. Only the changed resources are indexed again.
+
+        Without `sorts_loops`, new loops come last. That takes a fifth of the time, and suffices for lookups.
+        """
         result = copy.copy(self)
         result.unit_changes, result.probe_changes = unit_changes or {}, probe_changes or {}
-        result.loops = loops = update_entries(self.loops, patch.loops)
-        if any(x not in self.loops for x in patch.loops):
-            result.loops = {x: loops[x] for x in sorted(loops)}
+        result._lineage = (*self._lineage[-MAX_LINEAGE_LENGTH:], _Step(tuple(patch.loops)))
+        result.loops = update_entries(self.loops, patch.loops)
         result.loop_ids = list(result.loops)
+        if sorts_loops and any(x not in self.loops for x in patch.loops):
+            result.loop_ids.sort()
+            result.loops = dict(
+                zip(result.loop_ids, map(result.loops.__getitem__, result.loop_ids), strict=True)
+            )
         resources = self.fleet.resources
         if patch.resources:
             resources = tuple(update_entries({x.id: x for x in resources}, patch.resources).values())
@@ -117,10 +138,11 @@ class Topology:
 
     def list_changed_loops(self, old: "Topology") -> list[str]:
         """Return the loops that are not the same object in both, which includes every changed one."""
-        loops, old_loops = self.loops, old.loops
-        changed_ids = [x for x, loop in loops.items() if old_loops.get(x) is not loop]
-        is_complete = len(old_loops) == len(loops) - sum(x not in old_loops for x in changed_ids)
-        return changed_ids if is_complete else changed_ids + [x for x in old_loops if x not in loops]
+        loop_ids: Iterable[str] = itertools.chain(self.loops, old.loops)
+        if common := next((step for step in reversed(old._lineage) if step in self._lineage), None):
+            steps = (step for x in (self, old) for step in x._lineage[x._lineage.index(common) + 1 :])
+            loop_ids = (loop_id for step in steps for loop_id in step.loop_ids)
+        return [x for x in dict.fromkeys(loop_ids) if self.loops.get(x) is not old.loops.get(x)]
 
     def select_neighborhood(self, *loop_ids: str) -> "Topology":
         """Return the sub-fleet of the loops and their senders, with the same limit on held loops."""

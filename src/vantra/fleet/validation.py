@@ -81,7 +81,7 @@ class PatchValidator:
     def validate_patch(self, topology: Topology, patch: FleetPatch) -> None:
         """Like `validate_fleet` for the patched fleet. `topology` must be valid, and keep its settings."""
         raise_problems(_find_patch_problems(topology, patch))
-        new = topology.apply_patch(patch)
+        new = topology.apply_patch(patch, sorts_loops=False)
         raise_problems(_find_count_problems(new.fleet))
         resources = {resource for loop in patch.loops.values() if loop for resource in loop.resources}
         receiver_ids = sorted({x for resource in resources for x in new.receivers_by_resource[resource]})

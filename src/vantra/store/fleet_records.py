@@ -126,7 +126,7 @@ class _RecordBuilder:
 
     def __init__(self, record: FleetRecord, topology: Topology) -> None:
         fields = msgspec.structs.asdict(record)
-        self.record = replace(record, **{name: dict(x) for name, x in fields.items() if isinstance(x, dict)})
+        self.record = replace(record, **{name: x.copy() for name, x in fields.items() if isinstance(x, dict)})
         self.patch = FleetPatch()
         self._topology = topology
 
