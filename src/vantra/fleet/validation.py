@@ -95,9 +95,8 @@ class PatchValidator:
 
 
 def _find_patch_problems(topology: Topology, patch: FleetPatch) -> Iterator[str]:
-    resource_ids = update_entries(
-        topology.resource_kinds, {x: new and new.kind for x, new in patch.resources.items()}
-    ).keys()
+    kinds: dict[str, str | None] = {x: new.kind if new else None for x, new in patch.resources.items()}
+    resource_ids = update_entries(topology.resource_kinds, kinds).keys()
     loops = [loop for loop in patch.loops.values() if loop]
     if removed_ids := {x for x, resource in patch.resources.items() if resource is None}:
         others = (x for x in topology.loops.values() if x.id not in patch.loops)

@@ -12,6 +12,7 @@ from vantra.coordinator.diagnosis.validity import are_curves_valid, is_harm_boun
 from vantra.coordinator.fleet_registry import FleetVersion
 from vantra.coordinator.maps.snapshots import MapSnapshot, MapSnapshots
 from vantra.coordinator.tasks import wait_for_event
+from vantra.fleet.topology import Topology
 from vantra.planning.sweeps.scope import is_candidate_pair
 from vantra.protocol.diagnoses import ChannelHarm, RemovedHarm
 from vantra.protocol.verdicts import Verdict
@@ -47,7 +48,7 @@ class AlertTracker:
         self._fence = fence
         self._get_unix_time = get_unix_time
         # The inputs of the last update.
-        self._fleet_version: int | None = None
+        self._topology: Topology | None = None
         self._rows: Mapping[str, Mapping[str, Verdict]] = {}
         self._drifted_pairs: set[Pair] = set()
         self._removed_harms = Mirror(store, REMOVED_PREFIX, decode_removed_harms, self._note_removal_change)
@@ -155,8 +156,11 @@ class AlertTracker:
         pairs = self._drifted_pairs | drifts.keys() | {(x.sender, x.receiver) for x, _ in deliveries}
         # After a failure, the next update is a full one.
         pairs, self._changed_pairs = pairs | self._changed_pairs, set()
-        if is_full_update or snapshot.fleet.version != self._fleet_version:
+        if is_full_update or self._topology is None or topology.settings != self._topology.settings:
             pairs, self._rows = pairs | self.alerts.keys(), {}
+        elif loop_ids := set(topology.list_changed_loops(self._topology)):
+            coupled_pairs = ((sender, x) for x, row in rows.items() for sender in row)
+            pairs.update(x for x in itertools.chain(self.alerts, coupled_pairs) if not loop_ids.isdisjoint(x))
         for first, second in ((rows, self._rows), (self._rows, rows)):
             pairs.update(
                 (sender, x) for x, row in first.items() if row is not second.get(x) for sender in row
@@ -178,7 +182,7 @@ class AlertTracker:
                 if (successors := tuple(map(self._add_deliveries, successors))) != alerts:
                     changes[pair] = successors
             await (self._save_changes(changes) if changes else asyncio.sleep(0))
-        self._fleet_version, self._rows, self._drifted_pairs = snapshot.fleet.version, rows, set(drifts)
+        self._topology, self._rows, self._drifted_pairs = topology, rows, set(drifts)
         self._deliveries = {key: x for key, x in self._deliveries.items() if x != deliveries.get(key)}
 
     async def _save_changes(self, changes: dict[Pair, tuple[Alert, ...]]) -> None:
