@@ -52,3 +52,4 @@ The [journal's index](../../README.md#open) lists the open ones.
 | [unit_change_keeps_tolerance](unit_change_keeps_tolerance.md) | A tolerance in W was reused in kW |
 | [upgraded_diagnosis_stays_outdated](upgraded_diagnosis_stays_outdated.md) | A coupling of 7e6012e never resolved after its channel got a new unit |
 | [W10](W10.md) | An alert did not restart after a withdrawn clearance, and an outage could hide one |
+| [second_effect_dated_by_other_hours](second_effect_dated_by_other_hours.md) | A daily effect took the times of day of its pair's steady effect |
