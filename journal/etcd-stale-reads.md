@@ -32,6 +32,17 @@ Not built: ReadIndex for a few hundred milliseconds after a logged request of th
 but a clock that stops with a paused virtual machine defeats it in exactly the case of the defect. Using ReadIndex when all members
 are fixed would not help the default installation.
 
+### ReadIndex on fixed versions, reconsidered
+
+At 40,000 loops, etcd commits about 590 entries a second and takes 0.6 cores of a node, so we looked at this again and still did not build it.
+
+- The fix is on the side that sends the request: pull request 21399, with 21421 and 21423 for 3.5 and 3.4, stops a member from repeating an id. The leader's queue
+  is unchanged. So one older member, even a learner, makes the reads of all members unsafe.
+- A worker can only poll the members' versions. A member that returns with an older binary, such as Debian's after its disk was replaced, breaks P4 until the next poll.
+  An external etcd may have members that the worker cannot reach.
+- We had no fixed version to test with: Debian has 3.4.23, and conda-forge 3.4.16.
+- On [slow disks](slow-disks.md), ReadIndex is the slower method on a follower: 3.3 to 3.9 s in the median, against 2.6 to 2.7 s for a log entry.
+
 ## A silent node
 
 A proposal to a silent leader is lost without an error, so the store repeats its reads when the term or its member changes.
