@@ -125,6 +125,39 @@ async def test_unsaved_reports_share_their_files_and_outlast_their_node(cluster,
     assert not any(cluster.storages[index].load_values() for index in cluster.nodes)
 
 
+def count_calls(monkeypatch, method_name):
+    calls, method = [], getattr(amplitudes.Amplitudes, method_name)
+    monkeypatch.setattr(amplitudes.Amplitudes, method_name, lambda *x: calls.append(x) or method(*x))
+    return calls
+
+
+@run_on_cluster
+async def test_one_report_of_each_worker_retries_on_a_full_store(cluster, monkeypatch):
+    reporters, _, _ = await start_push(cluster)
+    set_store_full(cluster, True)
+    await send_reports(reporters)
+    calls = count_calls(monkeypatch, "record_violation")
+    await asyncio.sleep(10)
+    assert 0 < len(calls) <= 3 * 4 * 10
+    set_store_full(cluster, False)
+    await asyncio.sleep(1)
+    await assert_all_are_recorded(cluster)
+
+
+@run_on_cluster
+async def test_checks_for_an_outside_cause_do_not_accumulate_on_a_full_store(cluster, monkeypatch):
+    (reporter, *_), sender, experiment = await start_push(cluster)
+    await send_reports([reporter])
+    await sender.release_lease(experiment, None, pulses=(), void_reason=VoidReason.GUARDRAIL)
+    set_store_full(cluster, True)
+    for _ in range(10):
+        await asyncio.sleep(TRIAL_SECONDS - 1)
+        await send_reports([reporter])
+    calls = count_calls(monkeypatch, "record_outside_cause")
+    await asyncio.sleep(10)
+    assert 0 < len(calls) <= 6
+
+
 @run_on_cluster
 async def test_file_with_one_report_of_an_earlier_release_is_resumed(cluster):
     _, _, experiment = await start_push(cluster)

@@ -96,6 +96,8 @@ class SuspectPushes:
         self._retry_seconds = retry_seconds
         self._copies = ReportCopies(storage, peers, tasks, self._repeat_reductions, retry_seconds)
         self._queries = Batcher(self._attribute_reports, MAX_BATCH_REPORTS, BATCH_INTERVAL_SECONDS)
+        self._retry_lock = asyncio.Lock()
+        self._recovery_count = 0  # The retries that have succeeded.
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
@@ -117,22 +119,37 @@ class SuspectPushes:
             return await self._repeat_reductions(report)
 
     async def _repeat_reductions(self, report: ViolationReport) -> list[SuspectPush]:
-        """There is no backoff, because grants resume as soon as the store accepts writes."""
-        causes = None
+        """During an outage, one report retries and the others wait for its success.
+
+        There is no backoff, because grants resume as soon as the store accepts writes.
+        """
+        causes: list[SuspectPush] | None = None
+
+        async def save_reductions() -> list[SuspectPush]:
+            nonlocal causes
+            # A later attempt could take the onset that an earlier one has saved for a repetition.
+            query = _Query(report, may_be_repeated=causes is None)
+            onset, new_causes, senders = await self._queries.submit_item(query)
+            causes = new_causes if causes is None else causes
+            for cause in causes:
+                if sender := senders.get(cause.experiment_id):
+                    others = tuple(x.sender for x in causes if x is not cause)
+                    await self._amplitudes.record_violation(
+                        sender, cause.amplitude, report.reporter, others, onset
+                    )
+            return causes
+
         while True:
+            recovery_count = self._recovery_count
             with suppress(StoreError):
-                # A later attempt could take the onset that an earlier one has saved for a repetition.
-                query = _Query(report, may_be_repeated=causes is None)
-                onset, new_causes, senders = await self._queries.submit_item(query)
-                causes = new_causes if causes is None else causes
-                for cause in causes:
-                    if sender := senders.get(cause.experiment_id):
-                        others = tuple(x.sender for x in causes if x is not cause)
-                        await self._amplitudes.record_violation(
-                            sender, cause.amplitude, report.reporter, others, onset
-                        )
-                return causes
-            await asyncio.sleep(self._retry_seconds)
+                return await save_reductions()
+            async with self._retry_lock:
+                while self._recovery_count == recovery_count:
+                    await asyncio.sleep(self._retry_seconds)
+                    with suppress(StoreError):
+                        result = await save_reductions()
+                        self._recovery_count += 1
+                        return result
 
     async def _attribute_reports(self, queries: list[_Query]) -> list[_Attribution]:
         """The ledger replaces the deleted leases of a finished round, but not for a repeated report."""

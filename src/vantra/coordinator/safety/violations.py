@@ -5,7 +5,7 @@ A reading cannot tell the push in force from an earlier one with a delayed effec
 
 import asyncio
 import math
-from collections.abc import Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from functools import partial
 
 from vantra.coordinator.membership.presence import Presence
@@ -123,6 +123,7 @@ class ViolationRecorder:
         self._latest_intervals: dict[ChannelKey, tuple[float, float]] = {}
         # The last round in which the channel's violations were attributed to senders, and those senders.
         self._attributions: dict[ChannelKey, tuple[int, list[str]]] = {}
+        self._checked_keys: set[ChannelKey] = set()  # Those with a check for an outside cause in progress.
         # Those whose violations an agent can still report, and until when their pushes can cause one.
         self._finished_rounds: dict[int, tuple[ActiveRound, float]] = {}
         self._retention: tuple[Topology | None, float] = (None, 0.0)  # The seconds for which they can.
@@ -156,10 +157,16 @@ class ViolationRecorder:
             round_id, senders = self._attributions.get(key, (0, []))
             _, effect_end = self._finished_rounds.get(round_id, (None, 0.0))
             is_running = self._plans.get_round(round_id) or self._clock.get_time() < effect_end
-            if senders and is_running and self._is_current(loop_id, alarm.end):
+            if (
+                senders
+                and is_running
+                and key not in self._checked_keys
+                and self._is_current(loop_id, alarm.end)
+            ):
                 report = self._build_report(key, self._clock.get_time(), RECOVERY_TRIALS, uses_lag_bound=True)
                 check = partial(self._check_outside_cause, report, senders)
-                self._tasks.start_task(retry_store_errors(check, self._timing.retry_seconds))
+                self._checked_keys.add(key)
+                self._tasks.start_task(self._repeat_check(key, check))
             if (
                 alarm.start != start
                 and (report := self._build_report(key, alarm.start, REPORT_TRIALS)).suspects
@@ -237,6 +244,12 @@ class ViolationRecorder:
             if self._attributions.get(key, (0, []))[0] != round_id:
                 self._attributions[key] = (round_id, [])
             self._attributions[key][1].append(cause.sender)
+
+    async def _repeat_check(self, key: ChannelKey, check: Callable[[], Awaitable[None]]) -> None:
+        try:
+            await retry_store_errors(check, self._timing.retry_seconds)
+        finally:
+            self._checked_keys.discard(key)
 
     async def _check_outside_cause(self, report: ViolationReport, senders: list[str]) -> None:
         """Mark the violations of `senders` if no push explains the present one."""
