@@ -9,6 +9,7 @@ from vantra.diagnosis.cases import Case, list_targets
 from vantra.diagnosis.directions import convert_values, round_direction
 from vantra.diagnosis.recordings import Recording, Series
 from vantra.diagnosis.report import build_diagnosis
+from vantra.diagnosis.sustained import FitCache
 from vantra.experiment.lag import Lag
 from vantra.fleet.model import Channel, Fleet, Loop, Parameter, Resource, Settings
 from vantra.fleet.topology import Topology
@@ -41,12 +42,14 @@ def diagnose_response(
     apply_value=float,
     compute_spread=None,
     max_lag_seconds=None,
+    compute_verdict_effect=None,
     **summary_fields,
 ):
     """Return the diagnosis and the experiments. The noise unit is 1, and the verdict has no lag.
 
     `slow_part` is a second (compute_effect, lag), which the verdict lacks. `apply_value` is the actuator.
     `compute_spread` gives the standard deviation that a push adds at once, beside an effect on the mean.
+    `compute_verdict_effect` replaces `compute_effect` in the verdict, for a response in `edit_readings`.
     """
     parts = [(compute_effect, lag), *([slow_part] if slow_part else [])]
     sender, rng = sender or create_sender(), np.random.default_rng(seed)
@@ -54,7 +57,10 @@ def diagnose_response(
     topology = Topology(
         Fleet((Resource("r"),), (sender, receiver), Settings(max_hold_seconds=max_hold_seconds))
     )
-    sizes = [compute_effect(**sender.compute_push_values(index)) for index in range(sender.probe_count)]
+    compute_verdict_effect = compute_verdict_effect or compute_effect
+    sizes = [
+        compute_verdict_effect(**sender.compute_push_values(index)) for index in range(sender.probe_count)
+    ]
     effects = tuple(Effect("c", i, x, 0.3, 100, None, moment) for i, x in enumerate(sizes) if abs(x) > 1)
     spreads = [
         compute_spread(**sender.compute_push_values(x)) for x in range(sender.probe_count) if compute_spread
@@ -85,7 +91,8 @@ def diagnose_response(
     summaries = {"c": ChannelSummary(1.0, MIN_EFFECT, NO_LAG, **summary_fields)}
     case = Case(sender, [verdict], list_targets(topology, verdict, {}, summaries, tolerances))
     planner, recordings, experiments = DiagnosisPlanner(topology), [], []
-    while (assessment := Assessment(case, recordings, 1.0)).requests:
+    fits = FitCache()
+    while (assessment := Assessment(case, recordings, 1.0, fits=fits)).requests:
         round_id = len(recordings) + 1
         request = RoundRequest(
             round_id=round_id, sweep_id=2, earliest_start=0, demands={}, seed=seed + round_id

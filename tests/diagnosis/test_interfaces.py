@@ -101,7 +101,9 @@ async def test_diagnosis_starts_only_after_its_cost_is_accepted(server, run_comm
     assert "nothing to diagnose" in await run_command("diagnose", "--incremental", expected_code=1)
     assert (await server.operator.get("/v1/status"))["sweep"]["state"] == "completed"
     sweep = json.loads(await run_command("diagnose", "--tolerance", "first:heat=5", "--yes", "--json"))
-    assert sweep["diagnosis"]["tolerances"] == [{"receiver": "first", "channel": "heat", "harm": 5}]
+    assert sweep["diagnosis"]["tolerances"] == [
+        {"receiver": "first", "channel": "heat", "harm": 5, "horizon_seconds": None}
+    ]
     assert "(diagnosis), running" in await run_command("status")
 
 

@@ -37,13 +37,21 @@ def _parse_tolerance(text: str, channels: dict[str, set[str]]) -> dict[str, Any]
     is_channel = any(target.strip() in ids for ids in channels.values())
     if ":" not in target or (is_channel and channel not in channels.get(receiver, ())):
         receiver, channel = "", target.strip()
-    try:
-        harm = float(number)
-    except ValueError:
-        harm = math.nan
+    number, has_horizon, hours = number.partition("/")
+    harm, horizon = _parse_number(number), 3600 * _parse_number(hours.strip().removesuffix("h"))
     if not (channel and 0 < harm < math.inf):
         raise CommandError(f"--tolerance must be [RECEIVER:]CHANNEL=HARM with HARM above 0, got {text!r}", 2)
-    return {"receiver": receiver or None, "channel": channel, "harm": harm}
+    if has_horizon and not (hours.strip().endswith("h") and 0 < horizon < math.inf):
+        raise CommandError(f"--tolerance must give a horizon in hours above 0, as in 3/8h, got {text!r}", 2)
+    tolerance = {"receiver": receiver or None, "channel": channel, "harm": harm}
+    return tolerance | ({"horizon_seconds": horizon} if has_horizon else {})
+
+
+def _parse_number(text: str) -> float:
+    try:
+        return float(text)
+    except ValueError:
+        return math.nan
 
 
 async def start_diagnosis(
@@ -54,8 +62,9 @@ async def start_diagnosis(
         list[str] | None,
         typer.Option(
             "--tolerance",
-            metavar="[RECEIVER:]CHANNEL=HARM",
-            help="Acceptable harm in the channel's unit, in place of min_effect. Repeatable.",
+            metavar="[RECEIVER:]CHANNEL=HARM[/HOURSh]",
+            help="Acceptable harm from all senders together, in the channel's unit. It replaces min_effect. "
+            "For a level, 3/8h accepts a change of 3 within 8 hours. Repeatable.",
         ),
     ] = None,
     is_incremental: Annotated[

@@ -69,9 +69,30 @@ def print_limits(limits: Sequence[Row]) -> None:
 def print_harm_page(page: Row) -> None:
     _print_harms(page["items"], "No harm in ordinary operation is measured yet.")
     _print_row_count(page)
+    _print_totals(page["items"])
     if counts := page.get("unmeasured_counts"):
         details = ", ".join(f"{count} {_UNMEASURED_REASONS[reason]}" for reason, count in counts.items())
         print(f"Harmful couplings of unknown harm: {details}. --unmeasured lists them.")
+
+
+def _print_totals(harms: Sequence[Row]) -> None:
+    rows = []
+    for harm in {(x["receiver"], x["channel"]): x for x in harms if x["total"]}.values():
+        total, tolerance = harm["total"], harm["total"]["tolerance"]
+        rows.append(
+            (
+                harm["receiver"],
+                harm["channel"],
+                total["sender_count"],
+                "at least " * (not total["is_complete"]) + _format_change(total["mean_harm"], harm),
+                _format_change(tolerance, harm) + " (exceeded)" * (total["mean_harm"] > tolerance)
+                if tolerance
+                else "not stated",
+            )
+        )
+    if rows:
+        print()
+        print_table(("receiver", "channel", "senders", "total mean harm", "shared tolerance"), rows)
 
 
 def print_unmeasured_page(page: Row) -> None:
@@ -111,7 +132,7 @@ def _print_harms(harms: Sequence[Row], empty_message: str) -> None:
 
 
 def _describe_harm(harm: Row) -> tuple[str, str, str]:
-    mean, share = _format_quantity(harm["mean_harm"], harm["unit"]), f"{harm['harmful_share']:.0%}"
+    mean, share = _format_change(harm["mean_harm"], harm), f"{harm['harmful_share']:.0%}"
     if round(100 * (unmeasured_share := harm.get("unmeasured_share", 0.0))):
         mean = f"at least {mean}"
         share = (
@@ -119,7 +140,7 @@ def _describe_harm(harm: Row) -> tuple[str, str, str]:
         )
     return (
         mean,
-        _format_quantity(harm["tolerance"], harm["unit"]),
+        _format_change(harm["tolerance"], harm),
         share + " (drifted)" * bool(harm["drifted_since"]),
     )
 
@@ -178,8 +199,12 @@ def print_diagnosis(view: Row, shows_points: bool) -> None:
             print_table(headers, rows)
     print()
     harms = [
-        harm | {"is_outdated": view["is_outdated"], "is_complete": harm["receiver"] not in incomplete}
-        for harm in (view["operation"]["harms"] if view["operation"] else ())
+        channel
+        | harm
+        | {"is_outdated": view["is_outdated"], "is_complete": harm["receiver"] not in incomplete}
+        for channel, harm in zip(
+            channels, view["operation"]["harms"] if view["operation"] else (), strict=False
+        )
     ]
     _print_harms(harms, "The harm in ordinary operation follows once the sender has reported its trials.")
 
@@ -201,6 +226,7 @@ def _describe_limit(limit: Row) -> tuple[str, ...]:
 def _describe_channel(channel: Row) -> str:
     moment = " (standard deviation)" if channel["moment"] == "variance" else ""
     relays = " or ".join(channel["unheld_loops"])
+    moment += " (with its spikes)" * channel.get("has_excursion_harm", False)
     return f"{channel['channel']}{moment}" + (f", directly or through {relays}" if relays else "")
 
 
@@ -208,7 +234,8 @@ def _identify_channel(channel: Row) -> tuple[str, ...]:
     return (
         channel["receiver"],
         _describe_channel(channel),
-        _format_quantity(channel["tolerance"], channel["unit"]),
+        _format_change(channel["tolerance"], channel)
+        + f" (1/{channel['sender_count']})" * (channel["sender_count"] > 1),
     )
 
 
@@ -219,6 +246,8 @@ def _describe_shape(side: Row) -> str:
 
 
 def _describe_lags(channel: Row) -> str:
+    if channel["horizon_seconds"]:
+        return "does not settle"
     lags = channel["time_constant_seconds"] + channel["delay_seconds"], channel.get("slow_lag_seconds")
     return " and ".join(f"{seconds:.3g} s" for seconds in lags if seconds is not None)
 
@@ -226,7 +255,9 @@ def _describe_lags(channel: Row) -> str:
 def _describe_effect(channel: Row, effect: float, error: float | None) -> str:
     if error is None:
         return _format_quantity(effect, channel["unit"], "+")
-    return f"{effect:+.3g} ± {_format_quantity(INTERVAL_STANDARD_ERRORS * error, channel['unit'])}"
+    hours = (channel["horizon_seconds"] or 3600) / 3600  # A level's effect is a rate.
+    margin = _format_quantity(INTERVAL_STANDARD_ERRORS * error / hours, channel["unit"])
+    return f"{effect / hours:+.3g} ± {margin}" + " per hour" * bool(channel["horizon_seconds"])
 
 
 def _describe_measurement(channel: Row, values: dict[str, float], measurement: Row) -> tuple[str, ...]:
@@ -235,9 +266,9 @@ def _describe_measurement(channel: Row, values: dict[str, float], measurement: R
 
 
 def _describe_check(channel: Row, check: Row) -> tuple[str, ...]:
-    return *_describe_measurement(channel, check["values"], check), "failed" if check[
-        "exceeds_tolerance"
-    ] else "passed"
+    """A check measures what settles, also on a level."""
+    measurement = _describe_measurement(channel | {"horizon_seconds": None}, check["values"], check)
+    return *measurement, "failed" if check["exceeds_tolerance"] else "passed"
 
 
 def _format_duration(seconds: float | None) -> str:
@@ -246,6 +277,12 @@ def _format_duration(seconds: float | None) -> str:
 
 def _format_range(low: float, high: float) -> str:
     return f"{low:.10g} to {high:.10g}"
+
+
+def _format_change(value: float, row: Row) -> str:
+    """`row` is a channel or a harm."""
+    horizon = row["horizon_seconds"]
+    return _format_quantity(value, row["unit"]) + (f" in {horizon / 3600:.3g} h" if horizon else "")
 
 
 def _format_quantity(value: float, unit: str, sign: str = "") -> str:

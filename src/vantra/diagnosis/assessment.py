@@ -7,6 +7,7 @@
    its parameters.
 4. If a harm of the verdict has not shown, it may be slower than expected: repeat it with longer pulses.
 5. Sustain a push at the limits, as `sustained.py` describes.
+6. Check the limits against what those fits leave out, as `raw_check.py` describes.
 """
 
 import itertools
@@ -37,9 +38,11 @@ from vantra.diagnosis.limits import (
     exceeds_tolerance,
     is_check_ambiguous,
 )
+from vantra.diagnosis.outliers import SplitRecording, split_recordings
+from vantra.diagnosis.raw_check import RawCheck
 from vantra.diagnosis.recordings import Recording
 from vantra.diagnosis.regression import Estimates, estimate_effects
-from vantra.diagnosis.sustained import SustainedTest, find_strong_push
+from vantra.diagnosis.sustained import FitCache, SustainedTest, find_strong_push
 from vantra.experiment.lag import Lag
 from vantra.protocol.verdicts import Effect
 
@@ -67,6 +70,7 @@ class PushRequest(NamedTuple):
     lags: dict[Target, Lag]  # Of the targets that must record them.
     is_sustained: bool = False  # Only the last push is sustained. The others precede it if they fit.
     cap_fraction: float = 1.0  # Of the hold cap, for a sustained push.
+    has_long_reference: bool = False  # The sustained push starts only in the middle of its hold.
 
 
 def split_by_lag(lags: Mapping[Target, Lag]) -> list[dict[Target, Lag]]:
@@ -120,20 +124,30 @@ class Assessment:
     """`requests` are alternatives, the most urgent first. Without any, the diagnosis is complete."""
 
     def __init__(
-        self, case: Case, recordings: Sequence[Recording], amplitude: float, abandoned: Collection[str] = ()
+        self,
+        case: Case,
+        recordings: Sequence[Recording],
+        amplitude: float,
+        abandoned: Collection[str] = (),
+        fits: FitCache | None = None,
     ) -> None:
-        """No push exceeds `amplitude`, and the receivers in `abandoned` are not measured any more."""
+        """No push exceeds `amplitude`, and the receivers in `abandoned` are not measured any more.
+
+        Successive assessments of one diagnosis may share `fits`, which changes no result.
+        """
         self.case = case
         self.max_level = math.floor(MAX_LEVEL * amplitude)
         self.requests: list[PushRequest] = []
         self._recordings = remove_error_codes(case.targets, sorted(recordings, key=lambda x: x.tokens))
         self._abandoned = abandoned
+        self._fits = fits or FitCache()
+        self._split_recordings: dict[Target, list[SplitRecording]] = {}
         # The same recordings must give the same corners, or their checks would be repeated.
         self._rng = np.random.default_rng(0)
 
         self.lags: dict[Target, Lag] = {}
         self.curves: dict[Target, dict[Direction, Curve]] = {}
-        self._spread_targets: dict[Target, Target] = {}
+        self._fitted_targets: dict[Target, Target] = {}  # With their spreads and horizons.
         for target in sorted(case.targets, key=lambda x: x.moment == "mean"):
             self._fit_curves(target)
         self.curves = {x: self.curves[x] for x in case.targets if x in self.curves}
@@ -151,7 +165,8 @@ class Assessment:
         self.levels = {limit.direction: limit.level for limit in limits}
         self.causes = {limit.direction: limit.cause for limit in limits}
         self.joint_estimates: dict[Target, Estimates] = {}
-        self.sustained_tests: dict[Target, SustainedTest] = {}
+        self.sustained_tests: dict[Target, SustainedTest] = {}  # A level has none.
+        self.raw_checks: dict[Target, RawCheck] = {}
         self._request_missing(list_scan_pushes(case, self.max_level), 1, case.targets, is_joint=False)
         if not self._request_refinement([x for x in limits if not self._is_limit_at_step(x)], is_joint=False):
             self._check_corners()
@@ -161,11 +176,15 @@ class Assessment:
             self._search_slow_harm(target)
         if not self.requests:
             self._sustain_limits()
+        if not self.requests:
+            self._check_raw_readings()
 
     def list_inconclusive_targets(self) -> list[Target]:
         """Return the targets with a harm of the verdict that has not shown, or without a passed check."""
         return [
-            x for x, test in self.sustained_tests.items() if not test.has_passed or self._list_missing_harm(x)
+            *(x for x, test in self.sustained_tests.items() if not test.has_passed),
+            *(x for x, check in self.raw_checks.items() if not check.is_conclusive),
+            *filter(self._list_missing_harm, self.measured_targets),
         ]
 
     def measure_noise_unit(self, target: Target) -> float:
@@ -185,10 +204,15 @@ class Assessment:
 
     def _fit_curves(self, target: Target) -> None:
         """The spread of the same channel must be fitted before its mean."""
-        self._spread_targets[target] = spread_target = self._add_spreads(target)
-        estimates = estimate_effects(
-            spread_target, self._select_recordings(target, False), target.expected_lag
-        )
+        fitted = self._add_spreads(target.convert_to_level() if target.horizon_seconds else target)
+        if target.moment == "mean":  # Excursions are part of a spread.
+            self._split_recordings[target] = split_recordings(fitted, self._list_recordings(target))
+        recordings = self._select_recordings(target, False)
+        estimates = estimate_effects(fitted, recordings, fitted.expected_lag)
+        if target.moment == "mean" and estimates.lag.time_constant > target.max_hold_seconds:
+            fitted = fitted.convert_to_level()  # No hold is long enough to see it settle.
+            estimates = estimate_effects(fitted, recordings, fitted.expected_lag)
+        self._fitted_targets[target] = fitted
         self.lags[target] = estimates.lag
         if estimates.has_readings:
             self.curves[target] = {
@@ -218,6 +242,8 @@ class Assessment:
         return target._replace(spreads=tuple(spreads))
 
     def _list_recordings(self, target: Target) -> list[Recording]:
+        if target in self._split_recordings:
+            return [x.recording for x in self._split_recordings[target]]
         return [
             x for x in self._recordings if x.receiver == target.receiver and target.channel.id in x.series
         ]
@@ -355,7 +381,7 @@ class Assessment:
 
     def _estimate_joint_effects(self, target: Target) -> Estimates:
         recordings = self._select_recordings(target, True)
-        return estimate_effects(self._spread_targets[target], recordings, self.lags[target])
+        return estimate_effects(self._fitted_targets[target], recordings, self.lags[target])
 
     def _find_verdict_level(self, target: Target) -> int:
         """A verdict has the amplitude of its shortest side, although the actuator may reach the others."""
@@ -387,7 +413,7 @@ class Assessment:
     def _search_slow_harm(self, target: Target) -> None:
         pushes = self._list_missing_harm(target) * 2
         count = sum(set(x.pushes) <= set(pushes) for x in self._select_recordings(target, False))
-        if pushes and count < len(SLOW_SEARCH_TRIALS):
+        if pushes and not self._fitted_targets[target].horizon_seconds and count < len(SLOW_SEARCH_TRIALS):
             seconds = target.expected_lag.effective_seconds + SLOW_SEARCH_TRIALS[count] * target.trial_seconds
             self._add_request([target], pushes, Lag(seconds))
 
@@ -404,18 +430,36 @@ class Assessment:
             recordings = self._list_recordings(target)
             test = self.sustained_tests[target] = SustainedTest(
                 self.case,
-                self._spread_targets[target],
+                self._fitted_targets[target],
                 recordings,
                 lag,
                 curves[target],
                 levels,
                 self.max_levels,
                 strong_pushes[target],
+                self._fits,
             )
-            self.curves[target] = test.curves
-            self._lower_levels(test.levels, target)
             for pushes in test.requests if target.receiver not in self._abandoned else ():
                 groups.setdefault(pushes, {})[target] = lag
         self.requests += [
             PushRequest(list(pushes), lags, is_sustained=True) for pushes, lags in groups.items()
+        ]
+
+    def _check_raw_readings(self) -> None:
+        groups: dict[Direction, dict[Target, Lag]] = {}
+        for target, test in list(self.sustained_tests.items()):
+            result: SustainedTest | RawCheck = test
+            if target.moment == "mean":
+                recordings, lag = self._split_recordings[target], self.lags[target]
+                check = RawCheck(self._fitted_targets[target], recordings, lag, test, self.max_levels)
+                result = self.raw_checks[target] = check
+                if check.horizon_seconds:
+                    del self.sustained_tests[target]
+                for push in check.requests if target.receiver not in self._abandoned else ():
+                    groups.setdefault(push, {})[target] = lag
+            self.curves[target] = result.curves
+            self._lower_levels(result.levels, target)
+        self.requests += [
+            PushRequest([push], lags, is_sustained=True, has_long_reference=True)
+            for push, lags in groups.items()
         ]

@@ -11,10 +11,15 @@ from vantra.experiment.lag import FloatArray, Lag
 from vantra.fleet.model import Channel, Loop
 from vantra.fleet.topology import Topology
 from vantra.protocol.diagnoses import Moment, Tolerance
-from vantra.protocol.verdicts import Effect, Verdict
+from vantra.protocol.verdicts import DAY_SECONDS, Effect, Verdict
 
 # In tolerances. The exploration of a weaker neighbor adds less noise than its hold would cost.
 MIN_HELD_NEIGHBOR_EFFECT = 3.0
+# Of a level without a stated horizon. Loads repeat daily, so a level cannot count on a longer recovery.
+DEFAULT_HORIZON_SECONDS = DAY_SECONDS
+
+
+DatedTolerance = tuple[Tolerance, float]  # With the service time at which it was given.
 
 
 def compute_harm(goal: str | None, effects: FloatArray) -> FloatArray:
@@ -37,6 +42,8 @@ class Target(NamedTuple):
     max_hold_seconds: float  # The lowest of the sender's, the receiver's and those of their agents.
     # Of a mean: the standard deviation that each recorded push adds to the channel's readings.
     spreads: tuple[tuple[Direction, float], ...] = ()
+    horizon_seconds: float | None = None  # Only of a level, which keeps moving during a push.
+    sender_count: int = 1  # `tolerance` is one of this many equal parts of the stated one.
 
     @property
     def goal(self) -> str | None:
@@ -50,15 +57,31 @@ class Target(NamedTuple):
         """Return whether pulses for `lag` are long enough for every response that the owner allows for."""
         return self.channel.max_lag_seconds is not None and self.channel.max_lag_seconds <= lag.total_seconds
 
+    def convert_to_level(self) -> "Target":
+        """Short pulses then measure only the immediate part of the response, and `raw_check.py` its rate."""
+        # A response with a declared lag moves at its first rate for at most that long.
+        declared = self.channel.max_lag_seconds or 0.0
+        horizon = declared if declared > self.max_hold_seconds / 2 else DEFAULT_HORIZON_SECONDS
+        return self._replace(
+            horizon_seconds=self.horizon_seconds or horizon, expected_lag=Lag(0.0, self.expected_lag.delay)
+        )
+
     def list_harmful_probes(self) -> list[int]:
         return [x.probe_index for x in self.effects if compute_harm(self.goal, np.array(x.effect)) > 0]
 
 
 class Case:
-    def __init__(self, sender: Loop, verdicts: Sequence[Verdict], targets: Sequence[Target]) -> None:
+    def __init__(
+        self,
+        sender: Loop,
+        verdicts: Sequence[Verdict],
+        targets: Sequence[Target],
+        tolerances: Sequence[DatedTolerance] = (),
+    ) -> None:
         self.sender = sender
         self.verdicts = verdicts
         self.targets = targets
+        self.tolerances = tolerances  # The stated ones, which the result records.
         self.probes = list_probe_directions(sender)
         # No push goes to a side that the loop's probes leave out.
         self.sides: list[Direction] = sorted({side for probe in self.probes for side in split_sides(probe)})
@@ -70,18 +93,21 @@ def list_targets(
     couplings: Mapping[str, Verdict],
     summaries: Mapping[str, ChannelSummary],
     tolerances: Sequence[Tolerance],
+    sender_counts: Mapping[str, int] | None = None,
 ) -> list[Target]:
-    """`couplings`, by sender, and `summaries`, by channel, are those of the verdict's receiver."""
+    """`couplings`, by sender, and `summaries` and `sender_counts`, by channel, are the receiver's."""
     receiver, targets = topology.loops[verdict.receiver], []
     trial_seconds = receiver.get_trial_seconds(topology.settings)
     loops = topology.loops[verdict.sender], receiver
     max_hold_seconds = min(loop.get_max_hold_seconds(topology.settings) for loop in loops)
-    tolerated_harms = {(x.receiver, x.channel): x.harm for x in tolerances}
+    stated_tolerances = {(x.receiver, x.channel): x for x in tolerances}
     for channel in receiver.channels:
         if not (summary := summaries.get(channel.id)) or not _reaches_channel(topology, verdict, channel):
             continue
-        tolerance = tolerated_harms.get((None, channel.id), summary.min_effect)
-        tolerance = tolerated_harms.get((receiver.id, channel.id), tolerance)
+        stated = stated_tolerances.get((receiver.id, channel.id)) or stated_tolerances.get((None, channel.id))
+        tolerance, horizon = (stated.harm, stated.horizon_seconds) if stated else (summary.min_effect, None)
+        sender_count = sender_counts[channel.id] if stated and sender_counts else 1
+        tolerance /= sender_count
         neighbors = tuple(
             sender
             for sender, other in couplings.items()
@@ -90,7 +116,7 @@ def list_targets(
             and _may_exceed(other, channel, MIN_HELD_NEIGHBOR_EFFECT * tolerance)
         )
         moments: dict[Moment, list[Effect]] = {}
-        if tolerance < summary.min_effect:  # The verdict does not rule out harm.
+        if tolerance < summary.min_effect or horizon:  # The verdict does not rule out harm.
             moments["mean"] = []
         for effect in verdict.list_effects():
             if (
@@ -115,6 +141,8 @@ def list_targets(
                 verdict.amplitude,
                 neighbors,
                 max_hold_seconds,
+                horizon_seconds=horizon if moment == "mean" else None,
+                sender_count=sender_count,
             )
             for moment, effects in moments.items()
         ]

@@ -5,6 +5,7 @@ So a simple response needs few measurements, and any other is still followed. Gi
 the deviation the model is Gaussian, which makes the posterior an exact mixture.
 """
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -17,7 +18,7 @@ from vantra.protocol.diagnoses import Shape
 
 SAMPLE_COUNT = 400
 # The deviation's standard deviation at the last level, relative to the response's size, and its probability.
-_DEVIATIONS, _DEVIATION_PROBABILITIES = np.array([0.0, 0.15, 1.0]), np.array([0.85, 0.1, 0.05])
+_DEVIATIONS, _DEVIATION_PROBABILITIES = np.array([0.0, 0.15, 1.0]), (0.85, 0.1, 0.05)
 # Of a response at all, on a direction where the sweep saw none.
 UNSEEN_RESPONSE_PROBABILITY = 0.15
 
@@ -46,7 +47,7 @@ def _build_shapes() -> tuple[list[tuple[Shape, int | None]], FloatArray, FloatAr
     return [(name, knee) for name, knee, _ in shapes], np.array([x for _, _, x in shapes]), probabilities
 
 
-_LABELS, _SHAPES, _SHAPE_PROBABILITIES = _build_shapes()
+_LABELS, SHAPES, SHAPE_PROBABILITIES = _build_shapes()
 
 
 class Prior(NamedTuple):
@@ -90,20 +91,32 @@ def select_points(estimates: Estimates, direction: Direction, tolerance: float) 
     return Points(levels[rows], estimates.effects[rows] / tolerance, covariance / tolerance**2)
 
 
-def fit_curve(points: Points, prior: Prior, rng: np.random.Generator) -> Curve:
+def draw_indexes(weights: FloatArray, rng: np.random.Generator) -> NDArray[np.intp]:
+    """Return flat indexes. Systematic sampling gives each its share to within one sample."""
+    cumulative = np.cumsum(weights)
+    quantiles = (rng.permutation(SAMPLE_COUNT) + 0.5) / SAMPLE_COUNT
+    return np.asarray(np.searchsorted(cumulative, quantiles * cumulative[-1]))
+
+
+def fit_curve(
+    points: Points,
+    prior: Prior,
+    rng: np.random.Generator,
+    deviation_probabilities: Sequence[float] = _DEVIATION_PROBABILITIES,
+) -> Curve:
     levels, effects, covariance = points
     size = max(prior.size, np.max(np.abs(effects) - 2 * np.sqrt(np.diag(covariance)), initial=0.0))
     # One row for each distribution of the shape's multiple: zero, unknown, and that of the sweep's effect.
-    gains = np.maximum(_SHAPES[:, prior.level], 1e-3)
+    gains = np.maximum(SHAPES[:, prior.level], 1e-3)
     means = np.outer([0, 0, prior.effect], 1 / gains)
     variances = np.array([0 * gains, size + 0 * gains, prior.error / gains]) ** 2
     unseen = np.array([1 - UNSEEN_RESPONSE_PROBABILITY, UNSEEN_RESPONSE_PROBABILITY])
-    probabilities = np.outer([*(1 - prior.probability) * unseen, prior.probability], _SHAPE_PROBABILITIES)
+    probabilities = np.outer([*(1 - prior.probability) * unseen, prior.probability], SHAPE_PROBABILITIES)
     probabilities[2] *= gains > 1e-3
 
     kernels = (size * _DEVIATIONS[:, None, None]) ** 2 * np.minimum(_POSITIONS[levels, None], _POSITIONS)
     covariances = covariance + kernels[:, :, levels]
-    precisions, shapes = np.linalg.inv(covariances), _SHAPES[:, levels]
+    precisions, shapes = np.linalg.inv(covariances), SHAPES[:, levels]
     weighted = shapes @ precisions
     information, scores = (weighted * shapes).sum(axis=2)[:, None], (weighted @ effects)[:, None]
     gradients = scores - means * information
@@ -112,16 +125,14 @@ def fit_curve(points: Points, prior: Prior, rng: np.random.Generator) -> Curve:
     deviances = deviances - means * (scores + gradients) - posterior_variances * gradients**2
     deviances += np.log1p(variances * information)
     with np.errstate(divide="ignore"):
-        deviances -= 2 * np.log(_DEVIATION_PROBABILITIES[:, None, None] * probabilities)
+        deviances -= 2 * np.log(np.array(deviation_probabilities)[:, None, None] * probabilities)
 
-    # Systematic sampling gives each component its share to within one sample.
-    cumulative = np.cumsum(np.exp((deviances.min() - deviances) / 2))
-    draws = np.searchsorted(cumulative, (rng.permutation(SAMPLE_COUNT) + 0.5) / SAMPLE_COUNT * cumulative[-1])
+    draws = draw_indexes(np.exp((deviances.min() - deviances) / 2), rng)
     deviation_indexes, row_indexes, shape_indexes = np.unravel_index(draws, deviances.shape)
     multiples = rng.normal(
         (means + posterior_variances * gradients).ravel()[draws], np.sqrt(posterior_variances.ravel()[draws])
     )
-    samples = multiples[:, None] * _SHAPES[shape_indexes]
+    samples = multiples[:, None] * SHAPES[shape_indexes]
     for index in range(1, len(_DEVIATIONS)):
         rows = np.flatnonzero(deviation_indexes == index)
         steps = rng.normal(0, size * _DEVIATIONS[index] / MAX_LEVEL**0.5, (len(rows), MAX_LEVEL))

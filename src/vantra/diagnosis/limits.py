@@ -76,6 +76,10 @@ class Limit:
         has_peaked = np.maximum.accumulate(medians) > HARMLESS_FRACTION
         return bool((is_unconfirmed & has_peaked & (medians < HARMLESS_FRACTION / 2))[level + 1 :].any())
 
+    def compute_expected_level(self) -> int:
+        """Return the median of the last level within the tolerances."""
+        return _compute_quantile(self._safe_levels, 0.5)
+
     def is_safe_level_below(self, level: int) -> bool:
         return bool(np.quantile(self._safe_levels, 1 - EXCEEDANCE_PROBABILITIES[1.0]) <= level)
 

@@ -66,7 +66,7 @@ class _Fit(NamedTuple):
 
 
 def estimate_effects(target: Target, recordings: Sequence[Recording], lag: Lag) -> Estimates:
-    """`recordings` must have the target's channel, and `lag` is the expected one."""
+    """`recordings` must have the target's channel. `lag` is the expected one, and final for a level."""
     pushes = sorted({push for recording in recordings for push in recording.get_measured_pushes()})
     segments = build_segments(target, recordings, pushes, lag)
     if not segments:
@@ -131,7 +131,7 @@ def _estimate_means(
         return int(np.argmin(deviances))
 
     model = select_noise_model(fit)
-    for step in range(MAX_LAG_STEPS):
+    for step in range(0 if target.horizon_seconds else MAX_LAG_STEPS):
         lags = _list_nearby_lags(lag, target)
         squares = _fit_candidates(segments, [x[model] for x in weights], lags).residual_squares
         gain = (squares[0] - squares.min()) / max(estimate_variance(squares.min()), 1.0)
@@ -155,10 +155,12 @@ def _list_nearby_lags(lag: Lag, target: Target) -> list[Lag]:
     return list(dict.fromkeys((*lags, target.summary.own_lag)))
 
 
-def compute_weights(target: Target, segment: Segment, lag: Lag) -> tuple[FloatArray, FloatArray, int]:
+def compute_weights(
+    target: Target, segment: Segment, lag: Lag, removes_trends: bool = True
+) -> tuple[FloatArray, FloatArray, int]:
     """Return each noise model's precision matrix and log determinant, and the degrees of freedom.
 
-    The level, a linear drift and the transient of the hold's start are projected out.
+    The level is projected out, and with `removes_trends` a linear drift and the hold's first transient.
     """
     own_seconds, trial, times = target.summary.own_lag.time_constant, target.trial_seconds, segment.times
     # A spread need not have the lag of the mean.
@@ -169,6 +171,7 @@ def compute_weights(target: Target, segment: Segment, lag: Lag) -> tuple[FloatAr
         time_constants.append(lag.time_constant)
     elapsed = times - times[0]
     columns = [*(np.exp(-elapsed / x) for x in time_constants if x > trial / 12), elapsed][: len(times) - 2]
+    columns = columns if removes_trends else []
     filters = [
         kalman.build_filter(
             times / trial,
@@ -180,7 +183,7 @@ def compute_weights(target: Target, segment: Segment, lag: Lag) -> tuple[FloatAr
     ]
     # The first innovation only determines the level.
     whiteners = np.array([kalman.whiten_series(rows, np.eye(len(times)))[1:] for rows in filters])
-    bases, triangles = np.linalg.qr(whiteners @ np.column_stack(columns))
+    bases, triangles = np.linalg.qr(whiteners @ np.reshape(columns, (-1, len(times))).T)
     log_determinants = 2 * np.log(np.abs(triangles.diagonal(0, 1, 2)) + RIDGE).sum(axis=1)
     log_determinants -= 2 * np.log(whiteners.diagonal(1, 1, 2)).sum(axis=1)
     whiteners -= bases @ (bases.mT @ whiteners)

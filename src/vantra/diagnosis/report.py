@@ -50,14 +50,13 @@ def build_diagnosis(
     inconclusive = assessment.list_inconclusive_targets() + [
         x for x in measured if x.tolerance < MIN_TOLERANCE_NOISE_UNITS * assessment.measure_noise_unit(x)
     ]
-    shortened = [
-        target
-        for target, test in assessment.sustained_tests.items()
-        if any(
-            x.seconds < MIN_SUSTAINED_CAP_FRACTION * target.max_hold_seconds for x in test.results.values()
-        )
+    durations = [
+        (x, y.seconds) for x, test in assessment.sustained_tests.items() for y in test.results.values()
     ]
-    results = [x for test in assessment.sustained_tests.values() for x in test.results.values()]
+    durations += [
+        (x, max(check.push_seconds)) for x, check in assessment.raw_checks.items() if check.push_seconds
+    ]
+    shortened = [x for x, seconds in durations if seconds < MIN_SUSTAINED_CAP_FRACTION * x.max_hold_seconds]
     return DiagnosisRecord(
         case.sender.id,
         sweep_id,
@@ -74,7 +73,7 @@ def build_diagnosis(
         | dict.fromkeys(sorted(missing), UndecidedReason.MISSING_READINGS.value)
         | dict(abandoned),
         tuple(case.verdicts),
-        min((result.seconds for result in results), default=0.0),
+        min((seconds for _, seconds in durations), default=0.0),
     )
 
 
@@ -99,7 +98,7 @@ def _describe_limit(assessment: Assessment, name: str) -> ParameterLimit:
 
 def _describe_channel(assessment: Assessment, target: Target) -> ChannelDiagnosis:
     sender, lag = assessment.case.sender, assessment.lags[target]
-    joint, test = assessment.joint_estimates.get(target), assessment.sustained_tests[target]
+    joint, test = assessment.joint_estimates.get(target), assessment.sustained_tests.get(target)
 
     def describe_check(
         push: Direction, effect: float, error: float
@@ -110,6 +109,7 @@ def _describe_channel(assessment: Assessment, target: Target) -> ChannelDiagnosi
         JointCheck(*describe_check(x, *result))
         for x, result in (joint.get_results() if joint else {}).items()
     ]
+    raw_check = assessment.raw_checks.get(target)
     pushed_names = {side[0][0] for side in assessment.case.sides}
     return ChannelDiagnosis(
         target.receiver,
@@ -126,13 +126,16 @@ def _describe_channel(assessment: Assessment, target: Target) -> ChannelDiagnosi
         next(x.unheld_loops for x in assessment.case.verdicts if x.receiver == target.receiver),
         tuple(
             SustainedCheck(*describe_check(x.push, x.effect, x.error), x.seconds)
-            for x in test.results.values()
+            for x in (test.results.values() if test else ())
         ),
-        float(test.slow_lag.total_seconds) if test.slow_lag else None,
+        float(test.slow_lag.total_seconds) if test and test.slow_lag else None,
         {
             name: _describe_steady_range(assessment, target, name)
-            for name in sorted({x[0][0] for x in test.steady_levels})
+            for name in sorted({x[0][0] for x in (test.steady_levels if test else ())})
         },
+        raw_check.horizon_seconds if raw_check else None,
+        bool(raw_check and raw_check.has_excursion_harm),
+        target.sender_count,
     )
 
 

@@ -91,7 +91,7 @@ def estimate_sustained_effects(
     sustained_pushes = {x.pushes[-1] for x in recordings if build_segments(target, [x], pushes, lag)}
     if target.moment == "variance" or not sustained_pushes:
         return SustainedEstimates(estimate_effects(target, recordings, lag))
-    segments = [_thin_segment(x) for x in build_segments(target, all_recordings, pushes, lag)]
+    segments = [thin_segment(x) for x in build_segments(target, all_recordings, pushes, lag)]
     tolerance = target.tolerance / unit
     model = _Model(target, segments, lag, np.array([*map(sample_effects, pushes)]) / unit)
     posteriors = model.fit_hypotheses()
@@ -125,7 +125,7 @@ def sample_weak_effects(target: Target, recordings: Sequence[Recording], lag: La
     The prior of its slow part is on the scale of the tolerance. Return None if the readings give no estimate.
     """
     pushes = sorted({push for recording in recordings for push in recording.get_measured_pushes()})
-    segments = [_thin_segment(x) for x in build_segments(target, recordings, pushes, lag)]
+    segments = [thin_segment(x) for x in build_segments(target, recordings, pushes, lag)]
     if not segments:
         return None
     model = _Model(target._replace(effects=()), segments, lag, np.zeros((len(pushes), 1)))
@@ -148,7 +148,7 @@ def _sample_mixture(fits: Sequence[tuple[float, float, float]]) -> FloatArray:
     return np.asarray(rng.normal(means[indexes], np.sqrt(variances[indexes])))
 
 
-def _thin_segment(segment: Segment) -> Segment:
+def thin_segment(segment: Segment) -> Segment:
     step = math.ceil(len(segment.times) / MAX_READING_COUNT)
     return segment._replace(times=segment.times[::step], values=segment.values[::step])
 

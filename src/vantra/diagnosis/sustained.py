@@ -15,8 +15,7 @@ Each step uses only the recordings that the steps up to it ask for. So a later r
 earlier step, and the limits that a check has passed can only shrink.
 """
 
-import functools
-from collections.abc import Mapping, Sequence
+from collections.abc import Hashable, Mapping, Sequence
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -78,6 +77,14 @@ WEAK_HOLD_COUNTS = (1, 2, 3, 4, 6, 8, 12)
 WEAK_EXCEEDANCE_PROBABILITY = 0.008
 
 
+class FitCache:
+    """Each assessment repeats the steps of the one before. With their fits, it computes only the new ones."""
+
+    def __init__(self) -> None:
+        self.estimates: dict[Hashable, SustainedEstimates] = {}
+        self.weak_effects: dict[Hashable, FloatArray | None] = {}
+
+
 class SustainedResult(NamedTuple):
     push: Direction
     seconds: float
@@ -120,6 +127,7 @@ class SustainedTest:
         levels: Mapping[Direction, int],
         max_levels: Mapping[Direction, int],
         strong_pushes: Mapping[Direction, Direction],
+        fits: FitCache,
     ) -> None:
         """`strong_pushes` has the corners to check, each with the short pulse before it."""
         self.curves, self.levels = dict(curves), dict(levels)
@@ -129,16 +137,19 @@ class SustainedTest:
         # By side: up to here, a slow part that the curve lacks keeps the harm within the margin of a limit.
         self.steady_levels: dict[Direction, int] = {}
         self.has_passed = False
+        self.last_token = 0  # Of the recordings in use.
         self._case, self._target, self._lag = case, target, lag
-        self._short_curves, self._max_levels = curves, max_levels
+        self.short_curves, self._max_levels = curves, max_levels
         self._max_level = max(max_levels.values(), default=0)
-        self._short_levels, self._corners = levels, set(strong_pushes)
+        self.short_levels, self._corners = levels, set(strong_pushes)
         self._holds = [(x, corner) if x and x != corner else (corner,) for corner, x in strong_pushes.items()]
         self._recordings = [x for x in recordings if x.is_sustained]
         self._short_recordings = [x for x in recordings if not x.is_sustained]
         self._counts: dict[Direction, int] = {}  # How many recordings of each sustained push are in use.
-        self._estimate_effects = functools.cache(self._fit_recordings)
+        self._fits = fits
         self._rng = np.random.default_rng(0)
+        if target.horizon_seconds:  # A level does not settle, so `raw_check.py` sustains its pushes.
+            return
         with suppress(_MissingResultError):
             orthants = [sum(split_sides(corner), ()) for corner in strong_pushes]
             is_slow = bool(self._holds) and self._confirm_slow_part(self._holds)
@@ -185,7 +196,7 @@ class SustainedTest:
             limits = [
                 Limit(side, {self._target: curve}, allowances, self._max_levels[side])
                 for side, curve in self.curves.items()
-                if curve is not self._short_curves[side]
+                if curve is not self.short_curves[side]
             ]
             pushes = [push for limit in limits for _, push in limit.rank_pushes([self._target], 1)]
             if not (pushes := [x for x in pushes if x not in self._counts]) or count == MAX_REFINEMENT_COUNT:
@@ -195,7 +206,7 @@ class SustainedTest:
 
     def _fit_slow_part(self, side: Direction, estimates: SustainedEstimates) -> None:
         """A slow part counts where it adds harm. Short trials still have the response of short pulses."""
-        target, short = self._target, self._short_curves[side]
+        target, short = self._target, self.short_curves[side]
         points = select_points(estimates.totals, side, target.tolerance)
         expected = short.compute_medians()[points.levels]
         harms, errors = compute_harm(target.goal, points.effects), np.sqrt(np.diag(points.covariance))
@@ -211,12 +222,12 @@ class SustainedTest:
             self.slow_lag = estimates.slow_lag
 
     def _bound_slow_part(self) -> None:
-        gains = self._estimate_effects(tuple(self._counts.items())).gains
+        gains = self._estimate_effects().gains
         self.steady_levels = self._find_steady_levels(gains, STEADY_EXCEEDANCE_PROBABILITY)
         self._lower_levels(self.steady_levels)
         allowance = self._compute_allowance(self.curves)
         for side, curve in self.curves.items():
-            if curve is not self._short_curves[side]:
+            if curve is not self.short_curves[side]:
                 harms = compute_harm(self._target.goal, curve.samples[:, : self._max_levels[side] + 1])
                 self._lower_levels(
                     {side: find_steady_level(harms / allowance, FITTED_EXCEEDANCE_PROBABILITY)}
@@ -231,27 +242,27 @@ class SustainedTest:
             return []
         if not is_slow and self._target.is_declared_lag_covered(self._lag):
             return []
-        helpful_sides = find_masking_sides({self._target: self._short_curves}, self._short_levels)
+        helpful_sides = find_masking_sides({self._target: self.short_curves}, self.short_levels)
         sides = [
             side
-            for side, curve in self._short_curves.items()
+            for side, curve in self.short_curves.items()
             if self.levels[side] and self.curves[side] is curve
             if side not in self.steady_levels
         ]
         weak_sides = [x for x in sides if x not in helpful_sides]
         groups = weak_sides if is_slow else group_sides(self._case, weak_sides)
         return [
-            build_corner(x, self._short_levels)
+            build_corner(x, self.short_levels)
             for x in (*groups, *(side for side in sides if side in helpful_sides))
         ]
 
     def _bound_weak_sides(self, push: Direction, is_slow: bool) -> bool:
         """Return True, with unchanged limits, if `push` confirms a slow part and `is_slow` is not set."""
         for count in WEAK_HOLD_COUNTS:
-            if len(recordings := self._select_recordings(push)[:count]) < count:
+            if len(recordings := self._use_recordings(push, count)) < count:
                 self.requests = [(push,)]
                 raise _MissingResultError
-            if (effects := sample_weak_effects(self._target, recordings, self._lag)) is None:
+            if (effects := self._sample_weak_effects(recordings)) is None:
                 if count >= MAX_ATTEMPT_COUNT:
                     raise _MissingResultError
                 continue
@@ -283,8 +294,8 @@ class SustainedTest:
 
     def _find_steady_levels(self, gains: FloatArray, probability: float) -> dict[Direction, int]:
         """Return the limits of the short pulses' curves times the steady-state gain."""
-        goal, allowance, levels = self._target.goal, self._compute_allowance(self._short_curves), {}
-        for side, curve in self._short_curves.items():
+        goal, allowance, levels = self._target.goal, self._compute_allowance(self.short_curves), {}
+        for side, curve in self.short_curves.items():
             harms = compute_harm(goal, curve.samples[:, : self._max_levels[side] + 1]) / allowance
             if np.median(harms.max(axis=1)) > MIN_BOUNDED_HARM:
                 # Short trials still have the response of short pulses.
@@ -341,23 +352,41 @@ class SustainedTest:
             self.requests = [x for x in holds if len(self._select_recordings(x[-1])) < self._counts[x[-1]]]
             if self.requests:
                 break
-            estimates = self._estimate_effects(tuple(self._counts.items()))
+            estimates = self._estimate_effects()
             if not (holds := [x for x in holds if x[-1] not in estimates.totals.pushes]):
                 return estimates
         raise _MissingResultError
 
-    def _fit_recordings(self, counts: tuple[tuple[Direction, int], ...]) -> SustainedEstimates:
-        recordings = [x for push, count in counts for x in self._select_recordings(push)[:count]]
-        return estimate_sustained_effects(
-            self._target, recordings, self._short_recordings, self._lag, self._sample_effects, self._corners
-        )
+    def _estimate_effects(self) -> SustainedEstimates:
+        target, short_recordings = self._target, self._short_recordings
+        recordings = [x for item in self._counts.items() for x in self._use_recordings(*item)]
+        curve_sums = [float(x.samples.sum()) for x in self.short_curves.values()]
+        key = (self._build_key([*recordings, *short_recordings]), frozenset(self._corners), *curve_sums)
+        if key not in self._fits.estimates:
+            self._fits.estimates[key] = estimate_sustained_effects(
+                target, recordings, short_recordings, self._lag, self._sample_effects, self._corners
+            )
+        return self._fits.estimates[key]
+
+    def _sample_weak_effects(self, recordings: Sequence[Recording]) -> FloatArray | None:
+        if (key := self._build_key(recordings)) not in self._fits.weak_effects:
+            self._fits.weak_effects[key] = sample_weak_effects(self._target, recordings, self._lag)
+        return self._fits.weak_effects[key]
+
+    def _build_key(self, recordings: Sequence[Recording]) -> Hashable:
+        """A later recording can show that readings of an earlier one are error codes or excursions."""
+        channel = self._target.channel.id
+        return self._target, self._lag, *((x.tokens[0], sum(x.series[channel].times)) for x in recordings)
+
+    def _use_recordings(self, push: Direction, count: int) -> list[Recording]:
+        recordings = self._select_recordings(push)[:count]
+        self.last_token = max([self.last_token, *(x.tokens[0] for x in recordings)])
+        return recordings
 
     def _select_recordings(self, push: Direction) -> list[Recording]:
         return [recording for recording in self._recordings if recording.pushes[-1] == push]
 
     def _sample_effects(self, push: Direction) -> FloatArray:
         """Return samples of the effect that the curves of short pulses predict."""
-        samples = [
-            self._short_curves[side].samples[:, x] for side, x in scale_levels(push, MAX_LEVEL).items()
-        ]
+        samples = [self.short_curves[side].samples[:, x] for side, x in scale_levels(push, MAX_LEVEL).items()]
         return self._target.tolerance * sum(samples, np.zeros(SAMPLE_COUNT))

@@ -25,11 +25,16 @@ Shape = Literal["none", "linear", "quadratic", "dead_zone", "saturation", "step"
 
 
 class Tolerance(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """The harm that is acceptable on `channel` of `receiver` (default: of every receiver)."""
+    """The harm that is acceptable on `channel` of `receiver` (default: of every receiver).
+
+    It applies to all senders together.
+    """
 
     channel: str
     harm: float
     receiver: str | None = None
+    # For a level, such as a charge: `harm` is then the acceptable change within this time.
+    horizon_seconds: float | None = None
 
 
 class DiagnosisRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -43,6 +48,9 @@ class DiagnosisRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     tolerances: tuple[Tolerance, ...] = ()  # Other channels use `min_effect`.
     # Skip the senders whose diagnosis is current. The others keep their earlier tolerances.
     is_incremental: bool = False
+
+    def list_named_senders(self) -> set[str]:
+        return {*self.senders, *(sender for sender, _ in self.pairs)}
 
 
 class DiagnosisPolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -134,6 +142,10 @@ class ChannelDiagnosis(msgspec.Struct, frozen=True):
     slow_lag_seconds: float | None = None  # Of a second, slower part of the response, which `curves` include.
     # By parameter, the minimum and maximum beyond which a slow part that `curves` lack could do harm.
     steady_ranges: dict[str, tuple[float, float]] = {}
+    # Of a level, which keeps moving during a push. `curves` and `tolerance` are changes within this time.
+    horizon_seconds: float | None = None
+    has_excursion_harm: bool = False  # A limit is set by isolated excursions, whose mean `curves` include.
+    sender_count: int = 1  # `tolerance` is one of this many equal parts of the stated one.
 
 
 class ParameterLimit(msgspec.Struct, frozen=True):
@@ -263,11 +275,22 @@ class LimitRow(ParameterLimit, frozen=True):
     sustained_seconds: float | None  # See `DiagnosisRecord`.
 
 
+class HarmTotal(msgspec.Struct, frozen=True):
+    """The harm that all senders do to one channel together."""
+
+    mean_harm: float  # The sum over the measured senders. It is a lower bound unless `is_complete`.
+    tolerance: float | None  # The stated one, which the senders share.
+    sender_count: int
+    is_complete: bool
+
+
 class HarmRow(ChannelHarm, frozen=True):
     sender_owner: str = ""
     receiver_owner: str = ""
     is_outdated: bool = False
     is_complete: bool = True  # For this receiver.
+    horizon_seconds: float | None = None  # See `ChannelDiagnosis`.
+    total: HarmTotal | None = None  # Of a mean that several senders harm.
 
 
 class UnmeasuredPair(msgspec.Struct, frozen=True):

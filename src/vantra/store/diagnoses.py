@@ -9,6 +9,7 @@ diagnosis/work/<sweep id>/     recordings, and the senders that are finished, un
 diagnosis/schedule             the `DiagnosisSchedule`
 """
 
+import asyncio
 from collections.abc import AsyncIterator, Collection, Sequence
 from urllib.parse import quote
 
@@ -127,6 +128,10 @@ class DiagnosisRepository:
                     yield summary
                 elif record := (await self.load_diagnosis(entry.key.removeprefix(SUMMARY_PREFIX)))[0]:
                     yield _build_summary(record)
+
+    async def load_summaries(self, senders: Collection[str]) -> dict[str, DiagnosisRecord]:
+        entries = await asyncio.gather(*(self._store.get(SUMMARY_PREFIX + sender) for sender in senders))
+        return {x.sender: x for entry in entries if (x := decode_optional(entry, decode_summary))}
 
     async def finish_sender(
         self,

@@ -5,13 +5,16 @@ from collections.abc import Collection, Iterable, Mapping
 from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from vantra.coordinator.diagnosis.curve_bounds import has_lower_amplitude
 from vantra.coordinator.diagnosis.selection import Couplings
+from vantra.coordinator.diagnosis.shares import ToleranceShares
 from vantra.coordinator.diagnosis.succession import list_protected_verdicts
-from vantra.coordinator.diagnosis.validity import is_outdated, may_harm
+from vantra.coordinator.diagnosis.validity import may_harm
 from vantra.coordinator.maps.pairs import find_renewal_time
 from vantra.coordinator.maps.snapshots import MapSnapshot
+from vantra.diagnosis.operation import REMOVED_SHARE
 from vantra.fleet.topology import Topology
 from vantra.protocol.diagnoses import (
     UNDECIDED_REASON,
@@ -19,6 +22,7 @@ from vantra.protocol.diagnoses import (
     DiagnosisRecord,
     DiagnosisRequest,
     HarmRow,
+    HarmTotal,
     Operation,
     UnmeasuredPair,
     UnmeasuredReason,
@@ -100,7 +104,8 @@ def build_harm_report(
     progress: DiagnosisProgress | None,
 ) -> HarmReport:
     running_pairs = list_running_pairs(couplings, summaries, progress)
-    rows, unmeasured_pairs, topology = [], [], couplings.fleet.topology
+    rows, unmeasured_pairs, topology = list[HarmRow](), [], couplings.fleet.topology
+    shares = ToleranceShares(couplings.fleet, couplings.rows, summaries)
     for sender, outgoing in sorted(couplings.outgoing.items()):
         summary, operation = summaries.get(sender), operations.get(sender)
         incomplete = summary.list_incomplete_receivers() if summary else {}
@@ -108,9 +113,7 @@ def build_harm_report(
         if summary and operation and operation.sweep_id == summary.sweep_id:
             receivers = {verdict.receiver for verdict in outgoing}
             harms = [harm for harm in operation.harms if harm.receiver in receivers]
-            sender_rows = _build_rows(
-                topology, summary, harms, is_outdated(couplings.fleet, summary, outgoing)
-            )
+            sender_rows = _build_rows(topology, summary, harms, couplings.is_outdated(summary, shares))
         rows += sender_rows
         measured = {row.receiver for row in sender_rows}
         for receiver in (
@@ -124,7 +127,24 @@ def build_harm_report(
             unmeasured_pairs.append(UnmeasuredPair(sender, receiver, reason))
     # An unmeasured trial ranks as one at the tolerance.
     rows.sort(key=lambda row: -row.mean_harm / row.tolerance - row.unmeasured_share)
-    return HarmReport(rows, unmeasured_pairs)
+    return HarmReport(_add_totals(rows, shares), unmeasured_pairs)
+
+
+def _add_totals(rows: list[HarmRow], shares: ToleranceShares) -> list[HarmRow]:
+    groups: dict[tuple[str, str, str], list[HarmRow]] = {}
+    for row in (x for x in rows if x.moment == "mean"):
+        groups.setdefault((row.receiver, row.channel, row.moment), []).append(row)
+    totals = {}
+    for (receiver, channel, moment), group in groups.items():
+        if len(senders := shares.list_senders(receiver, channel) | {x.sender for x in group}) > 1:
+            tolerance = shares.find_total(group[0].sender, receiver, channel)
+            totals[receiver, channel, moment] = HarmTotal(
+                sum(x.mean_harm for x in group),
+                tolerance.harm if tolerance else None,
+                len(senders),
+                len(senders) == sum(x.is_complete and x.unmeasured_share < REMOVED_SHARE for x in group),
+            )
+    return [replace(x, total=totals.get((x.receiver, x.channel, x.moment))) for x in rows]
 
 
 def _build_rows(
@@ -132,6 +152,7 @@ def _build_rows(
 ) -> list[HarmRow]:
     """An interrupted measurement can show harm, but not its absence."""
     incomplete = summary.list_incomplete_receivers()
+    horizons = {(x.receiver, x.channel, x.moment): x.horizon_seconds for x in summary.channels}
     return [
         HarmRow(
             **msgspec.structs.asdict(harm),
@@ -139,6 +160,7 @@ def _build_rows(
             receiver_owner=topology.loops[harm.receiver].owner,
             is_outdated=is_outdated,
             is_complete=harm.receiver not in incomplete,
+            horizon_seconds=horizons.get((harm.receiver, harm.channel, harm.moment)),
         )
         for harm in harms
         if harm.receiver not in summary.incomplete_receivers or harm.harmful_share > harm.unmeasured_share

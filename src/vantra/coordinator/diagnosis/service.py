@@ -17,8 +17,8 @@ from vantra.coordinator.diagnosis.results import (
     load_protected_verdicts,
 )
 from vantra.coordinator.diagnosis.selection import Couplings
-from vantra.coordinator.diagnosis.succession import list_tolerances, select_tolerances
-from vantra.coordinator.diagnosis.validity import is_outdated
+from vantra.coordinator.diagnosis.shares import ToleranceShares
+from vantra.coordinator.diagnosis.succession import select_tolerances
 from vantra.coordinator.fleet_registry import FleetVersion
 from vantra.coordinator.maps.directory import resolve_name
 from vantra.coordinator.maps.snapshots import MapSnapshots
@@ -110,9 +110,12 @@ class DiagnosisService:
         outgoing = snapshot.view_couplings().list_outgoing(sender, topology.list_receivers(sender))
         progress = await self._load_progress()
         record, _ = await self.repository.load_diagnosis(sender)
-        couplings = Couplings(snapshot.fleet, {verdict.receiver: {sender: verdict} for verdict in outgoing})
-        running_pairs = list_running_pairs(couplings, {sender: record} if record else {}, progress)
-        running_receivers = tuple(sorted(receiver for _, receiver in running_pairs))
+        rows = {x.receiver: dict(snapshot.view_couplings().get_row(x.receiver)) for x in outgoing}
+        couplings = Couplings(snapshot.fleet, rows)
+        summaries = await self.repository.load_summaries(couplings.outgoing.keys() - {sender})
+        summaries |= {sender: record} if record else {}
+        running_pairs = list_running_pairs(couplings, summaries, progress)
+        running_receivers = tuple(sorted(receiver for x, receiver in running_pairs if x == sender))
         if record is None:
             return DiagnosisView(None, False, None, None, running_receivers)
         operation, _ = await self.repository.load_operation(sender)
@@ -121,7 +124,7 @@ class DiagnosisService:
         fields["incomplete_receivers"] = incomplete[sender]
         return DiagnosisView(
             Diagnosis(**fields),
-            is_outdated(snapshot.fleet, record, outgoing),
+            couplings.is_outdated(record, ToleranceShares(snapshot.fleet, rows, summaries)),
             operation if operation and operation.sweep_id == record.sweep_id else None,
             record.sustained_seconds,
             running_receivers,
@@ -136,14 +139,14 @@ class DiagnosisService:
         couplings = await self._run_blocking(Couplings, snapshot.fleet, snapshot.view_couplings().copy_rows())
         loops = snapshot.fleet.topology.loops
         loop = loop and resolve_name("loop", loop, loops)
+        summaries = {x.sender: x async for x in self.repository.iterate_summaries() if x.sender in loops}
+        shares = ToleranceShares(couplings.fleet, couplings.rows, summaries)
         summaries = {
-            x.sender: x
-            async for x in self.repository.iterate_summaries()
-            if x.sender in loops and (not loop or loop in (x.sender, *x.list_protected_receivers()))
+            x: y for x, y in summaries.items() if not loop or loop in (x, *y.list_protected_receivers())
         }
         incomplete, rows = await load_incomplete_receivers(snapshot, summaries, sweeps), []
         for sender, summary in summaries.items():
-            outdated = is_outdated(couplings.fleet, summary, couplings.outgoing.get(sender, ()))
+            outdated = couplings.is_outdated(summary, shares)
             rows += [
                 LimitRow(
                     **msgspec.structs.asdict(limit),
@@ -213,14 +216,15 @@ class DiagnosisService:
         receivers = list(dict.fromkeys(x.receiver for verdicts in selected.values() for x in verdicts))
         channels = await self._load_channels(topology, receivers[:max_receiver_count])
 
+        shares = ToleranceShares(couplings.fleet, couplings.rows, summaries, request, requested_at)
+
         def get_channels(receiver: str) -> dict[str, ChannelSummary]:
             if receiver in channels:
                 return channels[receiver]
             return _approximate_channels(couplings.fleet, receiver, couplings.rows[receiver].values())
 
         def build_case(sender: str, verdicts: list[Verdict]) -> Case:
-            earlier = summaries.get(sender) if request.is_incremental else None
-            tolerances = list_tolerances(earlier, request.tolerances, requested_at)
+            tolerances = shares.list_tolerances(sender, (x.receiver for x in verdicts))
             targets = [
                 target
                 for x in verdicts
@@ -230,9 +234,10 @@ class DiagnosisService:
                     couplings.rows[x.receiver],
                     get_channels(x.receiver),
                     select_tolerances(couplings.fleet, tolerances, x.receiver),
+                    shares.count_senders(sender, x.receiver),
                 )
             ]
-            return Case(topology.loops[sender], verdicts, targets)
+            return Case(topology.loops[sender], verdicts, targets, tolerances)
 
         return await self._run_blocking(lambda: {x: build_case(x, selected[x]) for x in selected})
 

@@ -15,11 +15,10 @@ from vantra.coordinator.diagnosis.validity import (
 )
 from vantra.coordinator.fleet_registry import FleetVersion
 from vantra.coordinator.maps.change_rules import is_resolved
+from vantra.diagnosis.cases import DatedTolerance
 from vantra.planning.sweeps.scope import is_candidate_pair
 from vantra.protocol.diagnoses import UNDECIDED_REASON, DiagnosisRecord, ParameterLimit, Tolerance
 from vantra.protocol.verdicts import Verdict
-
-DatedTolerance = tuple[Tolerance, float]  # With the service time at which it was given.
 
 
 def list_tolerances(

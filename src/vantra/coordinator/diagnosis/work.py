@@ -15,8 +15,8 @@ from msgspec.structs import replace
 from vantra.coordinator.diagnosis.curve_bounds import mark_understated_receivers
 from vantra.coordinator.diagnosis.selection import Couplings
 from vantra.coordinator.diagnosis.service import DiagnosisService
+from vantra.coordinator.diagnosis.shares import has_smaller_share
 from vantra.coordinator.diagnosis.succession import (
-    list_tolerances,
     record_tolerances,
     retain_protection,
     should_replace,
@@ -27,6 +27,7 @@ from vantra.coordinator.sweeps.context import ClusterState
 from vantra.diagnosis.assessment import Assessment, PushRequest
 from vantra.diagnosis.cases import Case
 from vantra.diagnosis.report import build_diagnosis
+from vantra.diagnosis.sustained import FitCache
 from vantra.fleet.topology import Topology
 from vantra.planning.diagnoses.planner import DiagnosisPlanner
 from vantra.planning.rounds.request import RoundRequest
@@ -53,6 +54,7 @@ class _OpenSender:
     abandoned: dict[str, str] = field(default_factory=dict)  # Reasons by receiver.
     recording_count: int = 0
     has_sustained_attempt: bool = False  # Planned since the last assessment.
+    fits: FitCache = field(default_factory=FitCache)
     void_count: int = 0  # Of sustained pushes. A new leader starts from 0.
 
     def count_voids(self, recording_count: int) -> None:
@@ -115,8 +117,6 @@ class ComponentPlanner:
 
 class DiagnosisWork:
     _couplings: Couplings
-    _request: DiagnosisRequest
-    _requested_at: float
 
     def __init__(
         self,
@@ -141,7 +141,6 @@ class DiagnosisWork:
         sweep_id = sweep.id
         if (sweep_id, fleet_version) != (self._sweep_id, self._fleet_version):
             self._couplings = await self._service.load_couplings()
-            self._request, self._requested_at = request, sweep.started_at
             cases = await self._service.load_cases(self._couplings, request, sweep.started_at)
             self._finished = await self._service.repository.load_finished_senders(sweep_id)
             self._senders = {x: _OpenSender(case) for x, case in cases.items() if x not in self._finished}
@@ -179,7 +178,10 @@ class DiagnosisWork:
                 for x in sender.case.targets
             ]
             if targets != list(sender.case.targets):
-                sender.case, sender.is_stale = Case(sender.case.sender, sender.case.verdicts, targets), True
+                sender.case, sender.is_stale = (
+                    Case(sender.case.sender, sender.case.verdicts, targets, sender.case.tolerances),
+                    True,
+                )
 
     async def update_lag_policies(self, topology: Topology, is_final: bool) -> bool:
         """Called before each round of `topology`. A diagnosis learns its lags from its own recordings."""
@@ -238,14 +240,14 @@ class DiagnosisWork:
         recordings = await repository.load_recordings(sweep_id, loop_id)
         sender.count_voids(len(recordings))
         assessment = await self._run_blocking(
-            Assessment, sender.case, recordings, amplitude, sender.abandoned
+            Assessment, sender.case, recordings, amplitude, sender.abandoned, sender.fits
         )
         if not assessment.requests:
             diagnosis = await self._run_blocking(
                 build_diagnosis, assessment, sweep_id, self._clock.get_time(), sender.abandoned
             )
             try:
-                self._finished[loop_id] = await self._finish_sender(diagnosis)
+                self._finished[loop_id] = await self._finish_sender(diagnosis, sender.case)
             except BaseException:
                 self._fleet_version = 0  # The write may have committed, so the next step loads the senders.
                 raise
@@ -253,13 +255,15 @@ class DiagnosisWork:
             self.has_progress.set()
         sender.requests, sender.amplitude, sender.is_stale = assessment.requests, amplitude, False
 
-    async def _finish_sender(self, diagnosis: DiagnosisRecord) -> PairCounts:
-        repository, fleet, request = self._service.repository, self._couplings.fleet, self._request
+    async def _finish_sender(self, diagnosis: DiagnosisRecord, case: Case) -> PairCounts:
+        repository, fleet = self._service.repository, self._couplings.fleet
         outgoing = self._couplings.outgoing[diagnosis.sender]
         couplings = {verdict.receiver: verdict for verdict in outgoing}
         diagnosis = mark_understated_receivers(fleet.topology, diagnosis)
         previous, guard = await repository.load_diagnosis(diagnosis.sender)
-        is_previous_outdated = previous is not None and is_outdated(fleet, previous, outgoing)
+        is_previous_outdated = previous is not None and (
+            is_outdated(fleet, previous, outgoing) or has_smaller_share(diagnosis, previous)
+        )
         is_saved = should_replace(previous, is_previous_outdated, diagnosis)
         bounded_receivers = set()
         if previous and is_saved:
@@ -270,9 +274,7 @@ class DiagnosisWork:
                 for x in protected
                 if is_harm_bounded(fleet, previous, x, couplings.get(x.receiver))
             }
-        earlier = previous if request.is_incremental else None
-        tolerances = list_tolerances(earlier, request.tolerances, self._requested_at)
-        diagnosis = record_tolerances(replace(diagnosis, fleet_version=fleet.version), tolerances)
+        diagnosis = record_tolerances(replace(diagnosis, fleet_version=fleet.version), case.tolerances)
         compares = [self._fence, guard]
         return require_commit(
             await repository.finish_sender(diagnosis, previous, is_saved, compares, bounded_receivers)

@@ -131,7 +131,9 @@ function describeResponses(channel, findLimit) {
   });
   sides.sort((first, second) => (first.shape === "none") - (second.shape === "none"));
   const slowPart = channel.slow_lag_seconds && `, and ${formatQuantity(channel.slow_lag_seconds, "s")} for a slower part`;
-  const lag = `The lag is ${formatQuantity(channel.time_constant_seconds + channel.delay_seconds, "s")}${slowPart ?? ""}.`;
+  const lag = channel.horizon_seconds
+    ? `The level keeps moving during a push, so each change is that within ${formatQuantity(channel.horizon_seconds / 3600, "h")}.`
+    : `The lag is ${formatQuantity(channel.time_constant_seconds + channel.delay_seconds, "s")}${slowPart ?? ""}.`;
   const sentences = [...sides.map((side) => describeSide(side, channel)), sides[0]?.shape !== "none" && lag];
   return createElement(
     "ul.responses",
@@ -188,6 +190,8 @@ export async function loadDiagnosisCard(sender, receiver, signal) {
   const channels = diagnosis.channels.filter((channel) => channel.receiver === receiver);
   const state = { is_outdated: view.is_outdated, is_complete: !Object.hasOwn(diagnosis.incomplete_receivers, receiver) };
   const harms = (operation?.harms ?? []).filter((harm) => harm.receiver === receiver);
+  const findHorizon = (harm) =>
+    channels.find(({ channel, moment }) => channel === harm.channel && moment === harm.moment)?.horizon_seconds;
   const recommendations = diagnosis.limits.map(describeLimit).filter(Boolean);
   return createCard(
     "Diagnosis",
@@ -222,7 +226,7 @@ export async function loadDiagnosisCard(sender, receiver, signal) {
     ]),
     harms.length > 0 && [
       createElement("h3", {}, "In ordinary operation"),
-      createHarmTable(harms.map((harm) => ({ ...harm, ...state }))),
+      createHarmTable(harms.map((harm) => ({ ...harm, ...state, horizon_seconds: findHorizon(harm) }))),
     ],
     button,
   );

@@ -27,6 +27,10 @@ export const formatShare = (share) => `${Math.round(100 * share)}%`;
 export const describeChannel = ({ channel, moment }) =>
   moment === "variance" ? `${channel} (standard deviation)` : channel;
 
+/** `row` is a channel or a harm. A level's changes are those within its horizon. */
+export const formatHarm = (value, row) =>
+  formatQuantity(value, row.unit) + (row.horizon_seconds ? ` in ${+(row.horizon_seconds / 3600).toPrecision(3)} h` : "");
+
 /** `row` is a harm or a limit. */
 export const createStateBadges = (row) => [
   row.is_outdated && createBadge("Out of date", "warning"),
@@ -56,6 +60,15 @@ export function createUnmeasuredNotice(subject, counts, loop) {
   );
 }
 
+function describeTotal(harm) {
+  if (!harm.total) {
+    return "";
+  }
+  const { mean_harm: sum, tolerance, sender_count: count, is_complete: isComplete } = harm.total;
+  const limit = tolerance === null ? "" : ` of the tolerated ${formatHarm(tolerance, harm)}`;
+  return ` (all ${formatCount(count)} senders: ${isComplete ? "" : "at least "}${formatHarm(sum, harm)}${limit})`;
+}
+
 function createHarmRow(harm) {
   const isPartial = Math.round(100 * harm.unmeasured_share) > 0;
   const badges = [
@@ -67,8 +80,8 @@ function createHarmRow(harm) {
   return [
     [createPairLink(harm), describePath(harm)],
     describeChannel(harm),
-    (isPartial ? "at least " : "") + formatQuantity(harm.mean_harm, harm.unit),
-    formatQuantity(harm.tolerance, harm.unit),
+    (isPartial ? "at least " : "") + formatHarm(harm.mean_harm, harm) + describeTotal(harm),
+    formatHarm(harm.tolerance, harm),
     joinNodes([lowerShare + formatShare(harm.harmful_share), ...badges], " "),
     createAge(harm.updated_at),
   ];

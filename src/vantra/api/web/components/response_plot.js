@@ -2,6 +2,7 @@
 
 import { createSvgElement } from "../dom.js";
 import { formatChange, formatQuantity } from "../format.js";
+import { formatHarm } from "./harms.js";
 import {
   BOTTOM,
   HEIGHT,
@@ -37,7 +38,7 @@ export function createResponsePlot(channel, curve, limit, histogram = []) {
   const scaleY = createValueScale([...tolerances, ...curve.effects, ...bounds]);
   const caption =
     `Measured changes with 95% intervals, and the fitted curve. Dashed: the tolerance, ` +
-    `${formatQuantity(channel.tolerance, channel.unit)}. Shaded: the recommended range.` +
+    `${formatHarm(channel.tolerance, channel)}. Shaded: the recommended range.` +
     (histogram.length > 0 ? ` Bars: where ${limit.loop} usually runs.` : "");
   const quantity = channel.moment === "variance" ? "standard deviation of " : "";
   function createMarks(width) {
