@@ -7,6 +7,7 @@ import pytest
 from tests.detection.response_plant import ResponseSweep
 from vantra.detection.evidence import Washout, WashoutLooks, decode_evidence
 from vantra.detection.inference.release_levels import has_steady_level
+from vantra.fleet.model import Settings
 
 HOUR = 3600.0
 RISING_WASHOUT = Washout(steady_levels=[100.0, 120.0], steady_times=[0.0, HOUR])
@@ -45,6 +46,18 @@ def test_two_washouts_without_drift_cover_a_look_at_any_time(steady_levels, is_s
 def test_washouts_that_were_stored_without_times_predict_no_level():
     looks = WashoutLooks(levels=[140.0], timed_levels=[(2 * HOUR, 140.0)])
     assert not has_steady_level(Washout(steady_levels=[100.0, 120.0]), looks, min_event=2.0)
+
+
+@pytest.mark.parametrize("has_step", [False, True])
+def test_one_washout_covers_the_looks_of_its_own_hold(has_step):
+    looks = WashoutLooks(levels=[100.0, 150.0], has_steady_hold=True, has_step=has_step)
+    assert has_steady_level(Washout(steady_levels=[100.0]), looks, min_event=2.0) != has_step
+
+
+def test_short_first_pass_under_a_long_cap_needs_no_further_washout():
+    sweep = ResponseSweep("abcdefgh", [], 0, settings=Settings(max_hold_seconds=3600))
+    bounds = [x.bounds[0] for x in sweep.run_rounds(1).values()]
+    assert len(bounds) > 8 * 7 / 2 and min(x.release_seconds for x in bounds) > 850
 
 
 def test_long_first_pass_under_drift_clears_most_pairs_without_another_experiment():

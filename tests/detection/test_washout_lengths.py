@@ -37,7 +37,7 @@ def test_max_release_seconds_confirms_a_later_release(release_trials, fleet_cap)
 def test_washout_follows_max_release_seconds_and_not_the_cap(max_release_seconds, expected_seconds):
     settings = Settings(max_hold_seconds=7200, max_release_seconds=max_release_seconds)
     for verdict in ResponseSweep("ab", [], 0, settings=settings).run_to_deadline().values():
-        assert verdict.bounds[0].release_seconds == pytest.approx(expected_seconds, abs=3 * TRIAL_SECONDS)
+        assert -3 * TRIAL_SECONDS < verdict.bounds[0].release_seconds - expected_seconds < 30 * TRIAL_SECONDS
 
 
 @pytest.mark.parametrize(

@@ -6,6 +6,7 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
+from tests.detection.sweeps import skip_washouts
 from vantra.detection.receiver import open_pairs, summarize_demand
 from vantra.fleet.model import Channel, Fleet, Loop, Parameter, Resource, Settings
 from vantra.fleet.topology import Topology
@@ -49,8 +50,9 @@ def list_receivers(topology, plan, experiment):
 
 def test_resource_above_the_held_limit_is_measured_in_the_same_parts_by_all_senders():
     topology, parts = build_topology(40, 40, max_held_fraction=0.4, max_hold_seconds=7200), set()
+    states = {x: skip_washouts(open_pairs(topology, x, None, 1)) for x in topology.loops}
     for seed in range(6):
-        plan = plan_round(topology, seed=seed)
+        plan = plan_round(topology, {x: summarize_demand(topology, y) for x, y in states.items()}, seed=seed)
         assert len({x.sender for x in plan.experiments}) == 40
         counts = Counter(x for y in plan.experiments for x in list_receivers(topology, plan, y))
         parts.add(frozenset(x for x, count in counts.items() if count > len(plan.experiments) / 2))

@@ -20,6 +20,7 @@ from vantra.detection.inference.sizing import has_imprecise_shape
 from vantra.detection.inference.washout import (
     compute_screening_washout,
     compute_train_washout,
+    compute_washout_seconds,
     is_washout_requested,
 )
 from vantra.detection.ledger import Ledger, Suspect
@@ -50,6 +51,8 @@ SETTLING_TIME_CONSTANTS = 1.5
 MAX_SIZING_COUNT = 3  # Trains after a confirmation.
 MAX_UNCONFIRMED_SPREAD_COUNT = 2  # Senders that hold for a channel because they seem to raise its spread.
 LATE_READING_COUNT = 2  # After the expected fall of a response with its own shape.
+# A channel's first looks follow a washout if they fit this many holds, and it is below this fraction of each.
+MAX_SHORT_PASS_HOLD_COUNT, MAX_FIRST_WASHOUT_FRACTION = 4, 0.4
 MAX_CELLS = np.iinfo(np.uint16).max
 
 
@@ -358,6 +361,19 @@ def _is_screening_over(ledger: Ledger, channel: ChannelState, senders: set[int])
     return sum(ledger.pairs[sender].experiment_count for sender in senders) > MAX_AWAITED_COUNT * len(senders)
 
 
+def _list_first_washouts(ledger: Ledger, index: int, screening: Table) -> dict[int, float]:
+    """Return, by sender, the washouts that cost less before the first looks than in holds of their own.
+
+    A long first pass supplies washouts at no cost, and under a short cap they would prolong it too much.
+    """
+    channel, pairs = ledger.channels[index], ledger.pairs
+    senders = np.unique(screening["sender"][screening["is_first"] & ~screening["is_partial"]]).tolist()
+    if not senders or len(channel.tests) * estimate_hold_count(channel) > MAX_SHORT_PASS_HOLD_COUNT:
+        return {}
+    washouts = {x: compute_washout_seconds(ledger, index, x) for x in senders if not pairs[x].is_washed_out}
+    return {x: y for x, y in washouts.items() if y < MAX_FIRST_WASHOUT_FRACTION * channel.max_hold_seconds}
+
+
 def build_payload(ledger: Ledger) -> bytes:
     """Return the encoded `DemandPayload`. Without open pairs, it only reports lags."""
     suspects, trains = ledger.select_suspects(), defaultdict(list)
@@ -376,6 +392,7 @@ def build_payload(ledger: Ledger) -> bytes:
         requests.append(screening := _request_screening(ledger, index, is_screened, is_coupled))
         senders = set(screening["sender"].tolist())
         washouts += [(x, False, compute_screening_washout(ledger, index, x)) for x in sorted(senders)]
+        washouts += [(x, False, y) for x, y in _list_first_washouts(ledger, index, screening).items()]
         washouts += [
             (int(channel.tests["sender"][x.test]), True, compute_train_washout(ledger, x))
             for x in trains[index]

@@ -28,13 +28,14 @@ def has_steady_level(washout: Washout, looks: WashoutLooks, min_event: float) ->
 
     Either the washouts and all looks had one level, or one look had the washouts' level apart from drift.
     That look was not masked, so a response that stays on would have shifted the level at its pulse.
-    One washout shows no drift, which could cancel the response.
+    One washout shows no drift, which could cancel the response, so it covers only the looks of its own hold.
     """
     levels = [*washout.steady_levels, *looks.levels]
     if len(washout.steady_levels) > 1 and max(levels) - min(levels) < MAX_LEVEL_RANGE * min_event:
         return True
-    return not looks.has_step and any(
+    is_unmasked = looks.has_steady_hold or any(
         (expected := _predict_level(washout, time)) is not None
         and abs(level - expected) < MAX_CORRECTED_DISTANCE * min_event
         for time, level in looks.timed_levels
     )
+    return is_unmasked and not looks.has_step

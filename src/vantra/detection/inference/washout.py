@@ -222,6 +222,9 @@ def record_washouts(
                 is_long = min(end - start, times[-1]) > LONG_HOLD_RATIO * seconds
                 washout.missed_count += TRANSIENT_WEIGHT if is_long else 1.0
                 washout.allowed_seconds = float(list_edges(segment, sender)[0, 0]) - start
+                has_room = washout.allowed_seconds >= SETTLED_COUNT * channel.period_seconds
+                if washout.missed_count >= HALVING_COUNT + 1 and not (has_room or is_long):
+                    washout.missed_count = MAX_MISSED_COUNT  # No shorter washout would rule out a release.
         edges = list_edges(segment, sender).ravel().tolist() if sender in pushed else []
         bounds = [start, *edges, min(end, float(times[-1]))]
         spans = [(x, y) for x, y in zip(bounds[::2], bounds[1::2], strict=True) if y - x >= seconds]
@@ -240,6 +243,8 @@ def record_washouts(
                 washout.steady_levels.append(residuals.compute_level(time := (settled_at + spans[0][1]) / 2))
                 washout.steady_times.append(segment.start + time)
                 washout.steady_count += weight
+                for looks in washout.looks.values():
+                    looks.has_steady_hold |= any(x > segment.start for x, _ in looks.timed_levels[-1:])
                 washout.steady_seconds = min(washout.steady_seconds, spans[0][1] - spans[0][0])
                 washout.unseen_seconds = min(washout.unseen_seconds, float(times[0] - start))
             else:

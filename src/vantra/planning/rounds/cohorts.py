@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy.sparse import csr_array
 
-from vantra.planning.rounds.arrays import IntArray, RaggedArray, count_distinct, gather_rows
+from vantra.planning.rounds.arrays import IntArray, RaggedArray, count_distinct, gather_rows, reduce_groups
 from vantra.planning.rounds.demand import Requests, RoundDemand
 from vantra.planning.rounds.fleet import FleetArrays
 
@@ -51,10 +51,14 @@ def assign_cohorts(fleet: FleetArrays, demand: RoundDemand, requests: Requests) 
     groups = np.unique(requests.probe_keys * len(resources) + cohorts, return_inverse=True)[1]
     min_counts = np.maximum(MIN_SHARED_FRACTION * sizes - 1, MIN_SHARED_COUNT)
     is_shared = count_distinct(groups, requests.receivers)[groups] >= min_counts[cohorts]
+    # The members of a cohort share the time of their washouts, whoever receives each pulse.
+    has_washout = (requests.washout_cells > 0) & (requests.cell_counts == 0)
+    is_shared |= has_washout & (np.bincount(cohorts, has_washout, len(resources)) >= sizes)[cohorts]
     is_shared &= requests.cell_counts == 0
     is_dense = np.bincount(cohorts, requests.cells * (is_shared - 0.5), len(resources)) > 0
     lengths = demand.estimate_pulse_cells(requests) + 1
     loads = np.bincount(cohorts, is_shared * lengths / np.bincount(groups)[groups], len(resources))
+    loads += reduce_groups(np.maximum, cohorts, requests.washout_cells * is_shared, np.zeros(len(resources)))
     is_dense &= loads > MIN_LOAD_FRACTION * demand.round_cells
     return Cohorts(cohorts, resources, part_counts[resources] > 1, is_dense)
 

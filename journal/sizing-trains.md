@@ -1,0 +1,26 @@
+# Sizing trains without bystanders
+
+## Problem
+
+A confirmed effect that may have a slow part gets up to three trains of long pulses. They inherited the rule of confirmations that every loop on the resource holds.
+At 100 loops, 22 such trains cost 173 loop-hours, of which 158 were bystanders, although that plant has no slow part.
+
+A sizing train decides no verdict, so P6 does not need the bystanders. But a tuner that reacts to a long push looks exactly like a slow part.
+
+## Options
+
+| option | result |
+| --- | --- |
+| No bystander ever holds | Six relays of 0.9 noise units raised an effect of 16 to between 18.4 and 19.8, with errors of 0.5 to 0.8. |
+| Test the bystanders' trial logs afterwards | Not built. Many relays that each react a little stay below what the logs can show. |
+| Exposed trains count if they leave the size unchanged, for every response | A response with another lag has no precise size before its first long push. One of 8 was sized at 12.1 ± 1.2. |
+| **The same, but only for responses at the channel's own lag** | Sizing costs 10 loop-hours instead of 64 after the cheaper washouts, or 6% of the sweep. The relayed plant is sized at 15.2 to 16.5. |
+| Fewer suspicions | Not applied. The limit that prevents them also [misses real slow parts](bugs/detection/W4.md). Fewer washouts alone halved the requests, to about 10 per 100 loops. |
+
+## Design
+
+`detection/inference/relayed_sizes.py` stores the effects before the first sizing train. If a train during which another loop optimized moves one by more than two errors and an eighth,
+its looks are discarded, it does not count toward the three, and the pair's later trains hold every loop. A relay can therefore change a size only within what the verdict tolerates anyway.
+A real slow part costs one extra train of two or three loops.
+
+What remains is a relay that cancels a real slow part to within that tolerance. The size is then the one from before the train, with a narrower error.
