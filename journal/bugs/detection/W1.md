@@ -19,6 +19,9 @@ edges by the same factor. The measurement then started again without its washout
 remains in the residuals of the newest hold. The fleet of seed 12 went from units of up to 23.5 to 1.1, and from 20.9 held loop-hours to 16.1.
 Under a hold cap below 107 trials there is no washout, and the limit in `docs/error-rates.md` stands.
 
+It still misfired where the fit of large lagged responses left large residuals: a channel that had its true unit lost its washout in the third hold, and ended at 2 to 5 times that unit.
+A rise from a level near 0 on a lagged channel no longer counts while the known responses can explain the new level.
+
 **What failed.** [The check of coincidences](../../irregular-responses.md), a scale with the decays removed, and a bound from the calmest
 readings. None had calm readings to work with: in four fleets, most channels kept a unit of 4 to 290 times the true one.
 

@@ -256,6 +256,10 @@ def has_gain_changed(channel: ChannelState, newest_fit: SegmentFit | None) -> bo
     calm, noisy = np.hsplit(table, [index])[:: 1 if noise_change > 0 else -1]
     if _has_equal_responses(calm[1], noisy[1]) or _has_calm_interval(calm[0], noisy[0]):
         return False
+    # Around 0, the level does not tell a gain from lagged responses, whose fit may leave large residuals.
+    response_size = sum(x.size for x in channel.model.neighbors.values()) * channel.is_lagged
+    if noise_change > 0 and older[1] < MIN_GAIN_RATIO * older[0] and newer[1] < response_size:
+        return False
     if noise_change > 0 and newest_fit:
         residual_change = compute_median(np.abs(np.diff(newest_fit.residuals))) * newest_fit.design.scale
         if residual_change < MIN_RESIDUAL_FRACTION * newer[0]:
