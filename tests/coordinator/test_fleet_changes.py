@@ -8,11 +8,13 @@ from msgspec.structs import replace
 
 from tests.coordinator.sweep_harness import DAY, HOUR, SweepHarness, build_fleet, build_loop
 from vantra.fleet.model import Channel, Parameter
+from vantra.protocol.diagnoses import DiagnosisRequest
 from vantra.protocol.fleets import MAX_RESTART_COUNT, PendingReason
 from vantra.protocol.records import VoidReason
 from vantra.protocol.sweeps import ConflictError, PairScope, SweepState
 from vantra.protocol.verdicts import UndecidedReason
 from vantra.protocol.views import PairStatus
+from vantra.simulation.virtual.runner import start_diagnosis
 
 
 def guard_loop(loop, limit):
@@ -227,3 +229,25 @@ def test_stricter_settings_cancel_the_round_and_looser_ones_do_not():
         assert active_round.is_cancelled and not update.is_pending
         await harness.finish_sweep(sweep)
         await harness.assert_complete_map()
+
+
+def test_diagnosis_goes_on_while_loops_join_and_leave():
+    a, b, c, d = build_loop("a"), build_loop("b"), build_loop("c"), build_loop("d", "water")
+    harness = SweepHarness([a, b, c, d])
+
+    @harness.run_script
+    async def run_test():
+        await apply_loops(harness, [a, b, d])
+        await harness.finish_sweep()
+        await start_diagnosis(harness, DiagnosisRequest())
+        for count in itertools.count():
+            await asyncio.sleep(300)
+            if (sweep := await harness.read_last_sweep()).state is SweepState.COMPLETED:
+                break
+            assert count < 100
+            await apply_loops(harness, [a, b, guard_loop(d, 1000 + count), *[c] * (count % 2)])
+        assert (sweep.progress.coupled_count, sweep.progress.voids, sweep.progress.receiver_voids) == (
+            1,
+            {},
+            {},
+        )

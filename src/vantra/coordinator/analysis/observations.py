@@ -47,12 +47,15 @@ def _discard_readings(observation: Observation, reason: VoidReason) -> PackedObs
     return pack_observation(Observation(observation.loop, observation.round_id, 0.0, 0.0, [], [], {}, reason))
 
 
-def _has_unplanned_neighbor(planned: FleetVersion, current: FleetVersion, observation: Observation) -> bool:
-    """Return whether the receiver has changed since the plan, or a sender has joined it or changed."""
-    if not current.has_same_receiver(planned, observation.loop):
-        return True
-    return not all(
-        current.has_same_sender(planned, x) for x in current.topology.list_senders(observation.loop)
+def _has_changed_pair(planned: FleetVersion, current: FleetVersion, receiver: str) -> bool:
+    """Return whether the receiver, or a sender that it still has, has changed since the plan.
+
+    A loop that has joined is like any other without a coupling on the map: a diagnosis does not hold it.
+    """
+    senders = (x for x in planned.topology.list_senders(receiver) if x in current.topology.loops)
+    return not (
+        current.has_same_receiver(planned, receiver)
+        and all(current.has_same_sender(planned, x) for x in senders)
     )
 
 
@@ -153,7 +156,7 @@ class ObservationRouter:
         if active_round.index.plan.is_diagnosis:
             guard = active_round.retained_guard
             fleet = await retry_store_errors(self._feed.fleets.load_current, retry_seconds)
-            if _has_unplanned_neighbor(active_round.fleet, fleet, header):
+            if _has_changed_pair(active_round.fleet, fleet, loop_id):
                 packed = _discard_readings(header, VoidReason.CONTAMINATED)
             async with self._recording_limit:
                 await retry_store_errors(

@@ -46,7 +46,7 @@ from vantra.fleet.topology import Topology
 from vantra.planning.sweeps.effort import ComponentEffort
 from vantra.planning.sweeps.ledger import SweepLedger, compute_takeover_seconds
 from vantra.planning.sweeps.rules import SweepRules, select_valid_limits
-from vantra.planning.sweeps.scope import count_pairs, expand_scope
+from vantra.planning.sweeps.scope import count_pairs, expand_scope, list_neighborhood
 from vantra.protocol.sweeps import SCHEDULE_ACTOR, Sweep, SweepCost, SweepProgress, SweepState
 from vantra.protocol.verdicts import DAY_SECONDS, UndecidedReason
 from vantra.store.history import HistoryRecord, build_history_put
@@ -240,16 +240,15 @@ class SweepDriver:
             previous.cost if previous else None,
             await self._cluster.sweeps.repository.load_efforts(),
         )
-        initial_version = context.fleet.version
+        initial_fleet = context.fleet
         await run_until_first_returns(
             self._run_components(context, publisher, active_rounds),
             self._reconciler.follow_fleet(context),
             publisher.run(),
-            # A diagnosis selects its couplings for one fleet version. Its rounds go on in the next step.
-            *([context.wait_for_fleet(initial_version + 1)] if sweep.diagnosis else []),
+            *([self._wait_for_changed_case(context, initial_fleet)] if sweep.diagnosis else []),
         )
         await self._reconciler.reconcile_receivers(context)
-        if context.fleet.version != initial_version:
+        if context.fleet is not initial_fleet:
             is_open = sweep.state is SweepState.RUNNING and work.select_open_demands(context.fleet.topology)
             if sweep.diagnosis or is_open:
                 return
@@ -272,6 +271,19 @@ class SweepDriver:
             context, sweep, self._rounds.ledger, publisher.compute_remaining_seconds()
         )
         await self._finish_sweep(context, sweep, publisher.summarize_results())
+
+    async def _wait_for_changed_case(self, context: SweepContext, fleet: FleetVersion) -> None:
+        """A diagnosis selects its cases again once one of their loops changes. Its rounds go on meanwhile."""
+        topology = fleet.topology
+        receiver_ids = list(self._diagnosis.select_open_demands(topology))
+        loop_ids = await self._cluster.run_blocking(list_neighborhood, [topology], receiver_ids)
+        while True:
+            await context.wait_for_fleet(fleet.version + 1)
+            old, fleet = fleet.topology, context.fleet
+            if old.settings != fleet.topology.settings or not loop_ids.isdisjoint(
+                fleet.topology.list_changed_loops(old)
+            ):
+                return
 
     async def _count_scope(self, context: SweepContext, sweep: Sweep) -> int | None:
         """Return the sweep's pair count, unless its receivers' demands add up to it."""
