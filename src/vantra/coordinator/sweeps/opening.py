@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from typing import TypeVar
 
 from vantra.coordinator.fleet_registry import FleetRegistry
+from vantra.coordinator.tasks import RunBlocking, run_inline
 from vantra.detection.receiver import open_pairs, summarize_demand
 from vantra.fleet.topology import Topology
 from vantra.protocol.sweeps import Sweep, SweepState
@@ -37,12 +38,22 @@ async def _gather_results(calls: Iterable[Awaitable[_Result]]) -> list[_Result]:
     return [future.result() for future in futures]
 
 
+def _prepare_update(topology: Topology, stored: StoredReceiver, transform: Transform) -> ReceiverWrite | None:
+    old_state = stored.state and restart_recovered_pairs(topology, stored.state)
+    if (state := transform(stored.receiver, old_state)) is None:
+        return None
+    demand = summarize_demand(topology, state) if stored.receiver in topology.loops else None
+    return prepare_write(stored.state, state, demand, (), stored.encoded)
+
+
 @dataclass(frozen=True)
 class ReceiverUpdater:
     """Raises `StaleStateError`, in an exception group, once one of `compares` is false."""
 
     receivers: ReceiverRepository
     compares: Sequence[Compare]
+    # On the event loop, transforms would delay every step of the leader's other requests.
+    run_blocking: RunBlocking = run_inline
 
     async def open_unclaimed_shards(self, topology: Topology, sweep: Sweep) -> None:
         loop_ids = list(topology.loops)
@@ -89,10 +100,8 @@ class ReceiverUpdater:
         """
         writes: list[tuple[StoredReceiver, ReceiverWrite]] = []
         for stored in await self.receivers.load_receivers(receiver_ids):
-            old_state = stored.state and restart_recovered_pairs(topology, stored.state)
-            if (state := transform(stored.receiver, old_state)) is not None:
-                demand = summarize_demand(topology, state) if stored.receiver in topology.loops else None
-                writes.append((stored, prepare_write(stored.state, state, demand, (), stored.encoded)))
+            if write := await self.run_blocking(_prepare_update, topology, stored, transform):
+                writes.append((stored, write))
                 await asyncio.sleep(0)
         await _gather_results(self.receivers.save_evidence(write, stored.base) for stored, write in writes)
         revisions = await _gather_results(

@@ -46,7 +46,7 @@ class SweepReceivers:
         self._cluster = cluster
         self._fence = fence
         self._false_alarms = false_alarms
-        self._updater = ReceiverUpdater(cluster.receivers, [fence])
+        self._updater = ReceiverUpdater(cluster.receivers, [fence], cluster.run_blocking)
         self._mirror = Mirror(cluster.store, DEMAND_PREFIX, decode_demand, self._count_change)
         self.demands = self._mirror.values
         self._lag_totals: LagTotals = {}
