@@ -17,3 +17,5 @@ Lease transactions would still fit one etcd cluster: about 600 a second during a
 core-seconds a round, and is already sharded by receiver.
 
 The store's size breaks first, at about 170,000 loops. The planner's node passes 8 GB much sooner, at about 50,000.
+
+[Partitions](partitions.md#what-remains-for-500000-loops) have since replaced the single planner, and [full-size.md](full-size.md) has later measurements.
