@@ -1,0 +1,67 @@
+# A change costs only its own pairs
+
+## The problem
+
+Release 0.4.0 had one pending version for the whole fleet, and activated it by cancelling every round, reconciling all receivers and planning again.
+
+- With one edit every 20 minutes, 265 of 350 experiments were cancelled. With 1% of 100 loops replaced each hour, 2 of 106 couplings had a verdict after 26 hours.
+- One quarantined loop kept its version pending, and with it everybody's later changes.
+- Each version was a whole fleet, from which every worker built a new `Topology`. One change took 7 s at 40,000 loops.
+
+An early prototype only deferred each change to the round's end. With a random loop changed every 20 minutes it decided 2,623 of 2,908 pairs in 8 hours,
+against none. That showed where the loss was, but a restriction cannot wait for a round. [The detector's evidence](changing-evidence.md) was the other half.
+
+## Options
+
+Only the chosen options were built, unless a figure is given.
+
+| question | chosen | rejected |
+| --- | --- | --- |
+| What is pending? | A queue of patches. Each loop's part takes effect when that loop allows it. | One pending fleet, merged with each update. It cannot say which part waits for what. |
+| Who activates? | Any node, in a transaction that compares the loop's lease and the fleet's head. | The leader. A restriction would then wait for an election. |
+| What fences a grant? | The keys of its own loop and resources, and the fleet's head only after a new guardrail. | The head, always. At 10 changes a second most grants would retry. |
+| A loop moves while it has a lease | The lease also locks the new resources, and the move waits until it has closed. | Moving at once. The actuator may still be pushed, so P1 would fail on the new resources. |
+| A quarantined loop is removed | That removal alone stays pending. | A retired loop outside the fleet. Leases, sessions and the status would each need a second kind of loop. |
+| Storage | A snapshot and one delta for each version. A topology is derived from its predecessor. | One key for each loop. Analyses and archived maps need past versions, which etcd's compaction removes. |
+| When are receivers reconciled? | Beside the rounds, and only those near the change. | At their next analysis. A receiver that is never analyzed again would keep open pairs of a removed sender. |
+| A new loop's pairs | After the sweep, in a batch at most once a day. | In the running sweep. Each join adds about 120 pairs with full calibrations, so the sweep has no end. |
+| A redeployed loop | `replaces` names the old id, and its couplings are inherited as outdated verdicts. | Inheriting clearances. Nothing shows that the new tuner does what the old one did. |
+
+## Wrong guesses
+
+- **Leaving out new loops is enough for a sweep to end.** A loop that kept changing reopened its pairs forever, as a sender and as a receiver.
+  Hence the two [limits on restarts](../docs/sweeps.md#fleet-changes), and the reason `fleet_changed`.
+- **A changed loop's logs can be dropped with its experiments.** Its neighbours then counted it as an unobserved explorer, and never finished their calibration.
+- **A pending change of the settings can carry the list of resources.** When it took effect after a later update, it brought removed resources back.
+- **A worker learns of a new guardrail through its watch.** With a stalled watch it granted a push that the guardrail did not know. Grants now compare the head in that case.
+
+## Sweeps under churn
+
+`generate_scenario.py --loops 100 --seed SEED`, with and without `--churn 0.01`, in `vantra simulate --seed 3`, scored by `score_run.py`. Each cell is one run.
+
+| seed | changes | held loop-hours: churn; frozen | ratio | sweep hours: churn; frozen | ratio |
+| --- | --- | --- | --- | --- | --- |
+| 501 | 93 | 837; 901 | 0.93 | 26.8; 29.8 | 0.90 |
+| 502 | 102 | 899; 915 | 0.98 | 29.4; 30.5 | 0.96 |
+| 503 | 143 | 809; 910 | 0.89 | 28.7; 32.1 | 0.89 |
+| 504, with `--faults` | 147 | 966; 1,088 | 0.89 | 38.3; 50.1 | 0.76 |
+
+The target was a ratio of at most 1.3. No run had a violation, and the runs with churn had a recall of 1 and no false detection.
+The ratios are below 1 because a quarter of the loops leave: 2,774 to 3,794 pairs last through the sweep, of over 5,000. So a lasting pair costs
+more than in the frozen fleet, and the new loops' pairs are still to be measured in a batch.
+
+## One change at 40,000 loops
+
+`benchmarks/fleet_changes.py`, with 10 changes a second on three nodes that share two cores.
+
+| step | p99 |
+| --- | --- |
+| Deltas, incremental validation and derived topologies | 14.1 s, or 0.99 s on six cores |
+| A topology records the loops in which it differs from its ancestors, so that nobody compares two fleets | 2.8 s |
+| Topologies that only serve a validation are not sorted | 0.26 s |
+
+## What remains
+
+- One join rewrites about 60 receivers on the leader, so at 10 changes a second reconciliation falls behind. The partitions' owners should share it.
+- Workers load the whole fleet, and an analysis process gets a whole fleet for each version. Deltas name their loops, so a worker could filter them by partition.
+- The map's caches are keyed by the fleet's version, and the tombstones of removed receivers are never deleted.
