@@ -126,8 +126,8 @@ def test_without_verdict_ordering_a_delayed_write_replaces_newer_verdicts(monkey
 
 
 def test_without_local_hold_cap_a_faulty_coordinator_holds_a_loop_past_it(monkeypatch):
-    def extend_hold(index, loop_id, build_assignment=RoundIndex.build_assignment):
-        assignment = build_assignment(index, loop_id)
+    def extend_hold(index, *arguments, build_assignment=RoundIndex.build_assignment):
+        assignment = build_assignment(index, *arguments)
         if assignment and assignment.hold and assignment.round_id == 1:
             return replace(assignment, hold=replace(assignment.hold, end=assignment.hold.start + 2000))
         return assignment
