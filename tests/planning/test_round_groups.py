@@ -83,3 +83,11 @@ def test_trains_of_unequal_length_are_shared_if_their_bystanders_are_the_same(re
     requests = build_requests([(0, 1, 0, 10), (0, 2, 0, 40)])
     requests = requests._replace(cells=np.array([10.0, 40.0]), resources=np.array(resources))
     assert len(set(group_requests(FLEET, build_demand(), requests))) == train_count
+
+
+@pytest.mark.parametrize(("washout_cells", "expected_cell_counts"), [(70, [8, 0]), (112, [8])])
+def test_late_washout_waits_only_for_a_train_that_would_not_fit_after_it(washout_cells, expected_cell_counts):
+    requests = build_requests([(0, 49, 0, 8), (0, 48, 0, 0)])
+    requests = requests._replace(washout_cells=np.array([0, washout_cells]))
+    due_requests = select_due_requests(FLEET, build_demand(remaining_fraction=0.1), requests)
+    assert due_requests.cell_counts.tolist() == expected_cell_counts

@@ -30,13 +30,17 @@ MAX_POOLED_TRAIN_FRACTION = 2 / 3
 def _defer_washouts(demand: RoundDemand, requests: Requests, retest_limits: FloatArray) -> Requests:
     """A washout shortens all jobs of its sender, so it waits for its trains and for most of its retests."""
     is_train, senders, count = requests.cell_counts > 0, requests.senders, len(retest_limits)
-    may_wait = (
-        (requests.washout_cells > 0) & ~is_train & ~requests.is_first & ~demand.mark_urgent_requests(requests)
-    )
+    has_washout = (requests.washout_cells > 0) & ~is_train & ~requests.is_first
+    may_wait = has_washout & ~demand.mark_urgent_requests(requests)
     is_deferred = np.bincount(senders, ~may_wait & ~is_train, count) > retest_limits
     is_deferred |= np.bincount(senders, is_train, count) > 0
     is_deferred &= demand.lateness <= MAX_WAITING_LATENESS
-    return requests.select_rows(~(may_wait & is_deferred[senders]))
+    # However late it is, one that leaves no room for a train waits, or neither would ever be feasible.
+    train_cells = (requests.min_cell_counts + TRAIN_OVERHEAD_CELLS) * requests.width_cells * is_train
+    train_cells = reduce_groups(np.maximum, senders, train_cells, np.zeros(count, np.int64))[senders]
+    caps = np.minimum(demand.cap_cells[senders], demand.cap_cells[requests.receivers])
+    is_blocking = has_washout & (train_cells > 0) & (requests.washout_cells + train_cells > caps)
+    return requests.select_rows(~(may_wait & is_deferred[senders] | is_blocking))
 
 
 def select_due_requests(fleet: FleetArrays, demand: RoundDemand, requests: Requests) -> Requests:
