@@ -33,6 +33,9 @@ FAILOVER_SPREAD_SECONDS = 0.4
 MIN_BACKOFF_SECONDS = 0.1
 MAX_BACKOFF_SECONDS = 3.2
 MAX_NOT_READY_SECONDS = 10.0
+# While the fleet lacks its loop, an agent repeats `Hello` rarely, and leaves only a silent node.
+UNKNOWN_LOOP_HELLO_SECONDS = 10.0
+UNKNOWN_LOOP_TIMEOUT_SECONDS = 3.5 * UNKNOWN_LOOP_HELLO_SECONDS
 NOT_READY_REASON = "the node is starting or has no quorum"
 
 _Reply = TypeVar("_Reply")
@@ -119,7 +122,7 @@ class SessionRunner:
         try:
             self._send_hello(connection)
             while True:
-                self._handle_message(await connection.receive())
+                self._handle_message(connection, await connection.receive())
         except Exception as error:
             # Two agents of one loop displace each other, and must not do so in a tight cycle.
             if machine.is_connected and event_loop.time() - started_at > MAX_BACKOFF_SECONDS:
@@ -136,7 +139,7 @@ class SessionRunner:
             machine.context.now = self._clock.get_time()
             machine.handle_disconnect()
 
-    def _handle_message(self, message: CoordinatorMessage) -> None:
+    def _handle_message(self, connection: Connection, message: CoordinatorMessage) -> None:
         if isinstance(message, Rejected):
             raise ConnectionError(message.reason)
         if isinstance(message, Fragment):
@@ -153,6 +156,10 @@ class SessionRunner:
                 self._handle_failure(ConnectionError(NOT_READY_REASON))
                 self._machine.context.now = self._clock.get_time()
                 self._machine.handle_disconnect()
+        elif isinstance(message, NotReady) and message.rejection_reason and not self._machine.is_connected:
+            self._driver.log_warning(f"no session with a coordinator: {message.rejection_reason}")
+            self._schedule_connect(UNKNOWN_LOOP_TIMEOUT_SECONDS)
+            self._schedule_hello(connection, UNKNOWN_LOOP_HELLO_SECONDS)
         elif isinstance(message, NotReady) and not self._machine.is_connected:
             self._driver.log_warning(f"no session with a coordinator: {NOT_READY_REASON}")
             # The first retry is immediate. If no node is ready, further handshakes only delay their recovery.
@@ -201,9 +208,11 @@ class SessionRunner:
     def _send_hello(self, connection: Connection) -> None:
         self._machine.context.now = self._clock.get_time()
         connection.send(replace(self._machine.build_hello(), accepts_fragments=True))
-        self._hello_timer = asyncio.get_running_loop().call_later(
-            HELLO_INTERVAL_SECONDS, self._send_hello, connection
-        )
+        self._schedule_hello(connection, HELLO_INTERVAL_SECONDS)
+
+    def _schedule_hello(self, connection: Connection, delay_seconds: float) -> None:
+        self._cancel_hello_timer()
+        self._hello_timer = asyncio.get_running_loop().call_later(delay_seconds, self._send_hello, connection)
 
     def _cancel_hello_timer(self) -> None:
         if self._hello_timer:

@@ -185,6 +185,8 @@ class NotReady(Message, frozen=True):
 
     # The node has lost its quorum after `Welcome`. It delivers stops until it is ready, and then disconnects.
     ends_session: bool = False
+    # Set if every node would reject the loop. The node answers each `Hello` so, or with `Rejected`.
+    rejection_reason: str = ""
 
 
 class Rebalance(Message, frozen=True):

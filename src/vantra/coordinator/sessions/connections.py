@@ -43,6 +43,10 @@ MIN_EXCESS_SESSIONS = 100
 MOVE_INTERVAL_SECONDS = 0.04
 MOVE_SEARCH_SECONDS = 1.0
 RECONNECT_SECONDS = 3.0
+# A rejected agent returns within 3.2 s, so a fleet that starts before its configuration would exceed the rate
+# of handshakes and lock out the operators. Unknown loops above this rate wait on their connections instead.
+REJECTIONS_PER_SECOND = 10
+BURST_REJECTION_COUNT = 100
 
 
 def _validate_hello(hello: Hello, authorized_loop: str | None) -> None:
@@ -127,7 +131,7 @@ class AgentConnection:
                 f"loop={hello.loop!r}, incarnation={hello.incarnation!r} differ from the first Hello"
             )
         else:
-            self.session.send_unacknowledged()
+            self._connections.repeat_reply(self.session)
 
 
 class Connections:
@@ -137,6 +141,8 @@ class Connections:
         self._connections: dict[Session, AgentConnection] = {}
         self._sessions_by_loop: dict[str, list[Session]] = {}
         self._moving_loops: set[str] = set()
+        self._unknown_sessions: set[Session] = set()  # Those that wait for their loop to join the fleet.
+        self._bucket_full_at = -math.inf  # Of the token bucket for rejections, in event-loop time.
         self._is_rebalancing = False
         self._delivered_round_ids: set[int] = set()  # Of the rounds that are neither cancelled nor finished.
         services.plans.fleets.add_listener(self.refresh_sessions)
@@ -147,7 +153,7 @@ class Connections:
 
     @property
     def session_count(self) -> int:
-        return len(self._connections)
+        return len(self._connections) - len(self._unknown_sessions)
 
     def add_session(self, connection: AgentConnection, hello: Hello) -> None:
         session = connection.session = Session(hello, connection.send_message, self._services)
@@ -162,8 +168,16 @@ class Connections:
             session.send_unacknowledged()
             connection.send_message(NotReady())
 
+    def repeat_reply(self, session: Session) -> None:
+        """Answer a repeated `Hello`. Each `NotReady` postpones the agent's next connection."""
+        if session in self._unknown_sessions and self._is_ready():
+            self._refuse_unknown_loop(session)
+        else:
+            session.send_unacknowledged()
+
     def remove_session(self, session: Session) -> None:
         session.close()
+        self._unknown_sessions.discard(session)
         del self._connections[session]
         loop_id = session.hello.loop
         sessions = self._sessions_by_loop[loop_id]
@@ -191,12 +205,26 @@ class Connections:
         topology, epoch = self._services.plans.topology, self._services.election.epoch
         if topology and epoch and (loop := topology.loops.get(session.hello.loop)):
             is_new = session.welcome is None
+            self._unknown_sessions.discard(session)
             session.configure(loop, topology, epoch.id)
             if is_new:
                 self._publish_presence(loop.id, has_guardrail(loop))
-        else:
+        elif session not in self._unknown_sessions:
             session.cancel_rounds()
-            self._connections[session].reject(f"loop={session.hello.loop!r} is not in the fleet")
+            self._refuse_unknown_loop(session)
+
+    def _refuse_unknown_loop(self, session: Session) -> None:
+        connection, now = self._connections[session], asyncio.get_running_loop().time()
+        reason = f"loop={session.hello.loop!r} is not in the fleet"
+        full_at = max(self._bucket_full_at, now) + 1 / REJECTIONS_PER_SECOND
+        if session.welcome or session.hello.is_watchdog:
+            connection.reject(reason)
+        elif full_at <= now + BURST_REJECTION_COUNT / REJECTIONS_PER_SECOND:
+            self._bucket_full_at = full_at
+            connection.reject(reason)
+        else:
+            self._unknown_sessions.add(session)
+            connection.send_message(NotReady(rejection_reason=reason))
 
     def _publish_presence(self, loop_id: str, has_guardrail: bool = True) -> None:
         presence = self._services.presence
@@ -274,7 +302,8 @@ class Connections:
         self._is_rebalancing = True
         try:
             while (excess_count := self.session_count - TARGET_LOAD_RATIO * mean) >= 1:
-                for session in list(reversed(self._connections))[: int(excess_count)]:
+                known_sessions = [x for x in reversed(self._connections) if x not in self._unknown_sessions]
+                for session in known_sessions[: int(excess_count)]:
                     if session in self._connections and session.is_resting(RECONNECT_SECONDS):
                         self._move_session(session)
                         await asyncio.sleep(MOVE_INTERVAL_SECONDS)
