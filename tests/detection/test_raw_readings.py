@@ -15,6 +15,9 @@ from tests.detection.response_plant import Response, ResponseSweep, find_effect
 from vantra.detection.rules import raw_readings
 from vantra.detection.rules.interface import Bound
 from vantra.detection.signal.raw_views import RawHold, RawRegression, RawView, unwrap_counter
+from vantra.experiment.trains import draw_pulses, draw_schedules, recover_schedule
+from vantra.protocol.rounds import TrainDesign
+from vantra.protocol.verdicts import DAY_SECONDS
 
 SEEDS = range(3)
 
@@ -40,16 +43,41 @@ def test_model_alone_clears_these_responses(create_model, monkeypatch):
     assert any(verdict and not verdict.coupled for verdict in verdicts)
 
 
-def test_level_that_does_not_return_is_never_cleared():
-    for seed in range(6):
-        sweep = build_sweep(Relay(), seed)
-        verdict = sweep.run_rounds(12).get(("a", "b"))
-        assert verdict.coupled if verdict else sweep.states["b"].open_senders == ("a",), seed
+def test_level_that_does_not_return_is_confirmed_by_trains_of_both_probes():
+    for seed in range(4):
+        sweep, probes = build_sweep(Relay(), seed), set()
+        while (
+            sweep.states["b"].open_senders and sweep.time < 2 * DAY_SECONDS and (plan := sweep.plan_round())
+        ):
+            probes.update(frozenset(x.probe_index for x in y.pulses) for y in plan.experiments if y.train)
+            sweep.analyze_holds(sweep.execute_round(plan))
+        [verdict] = sweep.states["b"].verdicts
+        assert verdict.coupled and {0, 1} in probes, seed
+        assert any(x.effect > 10 for x in verdict.effects), seed
+
+
+def test_paired_train_has_one_pulse_and_one_neutral_phase_in_each_cell():
+    design = TrainDesign(100.0, 150.0, 6, 1, opposite_probe_index=0, gap_seconds=15.0)
+    pulses = draw_pulses(design, np.random.default_rng(0))
+    assert [(x.start, x.end) for x in pulses] == [(100 + 150 * x, 235 + 150 * x) for x in range(6)]
+    assert (
+        recover_schedule(design, pulses).tolist()
+        == draw_schedules(6, 1, np.random.default_rng(0))[0].tolist()
+    )
+
+
+def test_open_pair_names_the_rule_that_keeps_it_open():
+    sweep = build_sweep(Compressor(gain=0), 0)
+    assert sweep.run_until(
+        lambda: (x := sweep.states["b"].estimates.get("a")) and "raw_readings" in x.open_rules
+    )
 
 
 def test_uncoupled_sender_of_cycling_equipment_is_cleared():
     for seed in SEEDS:
-        assert not build_sweep(Compressor(gain=0), seed).run_rounds(40)["a", "b"].coupled, seed
+        verdict = build_sweep(Compressor(gain=0), seed).run_rounds(40)["a", "b"]
+        [bound] = verdict.bounds
+        assert not verdict.coupled and bound.ruled_out_effect < 3 < bound.raw_effect < 22, seed
 
 
 def test_ordinary_channels_need_no_raw_regression(monkeypatch):

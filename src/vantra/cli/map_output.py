@@ -93,6 +93,7 @@ def print_pair(pair: Document, now: float) -> None:
         fields |= {
             "looks coupled": "yes, but unconfirmed; this is no verdict" if estimate["is_suspect"] else None,
             "estimate so far": f"{estimate['channel']} {_format_estimate(estimate)}",
+            "kept open by": ", ".join(x.replace("_", " ") for x in estimate["open_rules"]) or None,
             "estimate's push": format_setpoints(estimate["push_values"]) or None,
         }
     verdict = pair["verdict"]
@@ -349,7 +350,9 @@ def _format_path(verdict: Document) -> str | None:
 
 def _format_bound(bound: Document) -> str:
     size = bound["ruled_out_effect"]  # JSON has null for infinity.
-    return f"{math.inf if size is None else size:.3g} {bound['unit']}".strip()
+    text = f"{math.inf if size is None else size:.3g} {bound['unit']}".strip()
+    raw_size = bound["raw_effect"]
+    return text if raw_size is None else f"{text} ({raw_size:.3g} through outliers or shifts)"
 
 
 def _format_releases(bound: Document) -> str:

@@ -1,6 +1,7 @@
 """Name the rule that requests the next look at each open test."""
 
 import math
+from collections import defaultdict
 
 import numpy as np
 from numpy.typing import NDArray
@@ -50,3 +51,23 @@ def list_rule_ids(ledger: Ledger, index: int, tests: Table, is_coupled: NDArray[
         else:
             rule_ids.append(RuleId(rule_id or RuleId.DELAY))  # Without one, a new lag policy has reopened it.
     return rule_ids
+
+
+def list_open_rules(ledger: Ledger, is_selected: NDArray[np.bool_]) -> defaultdict[int, set[RuleId]]:
+    """Return, by selected sender, the rules that keep its pair from a verdict."""
+    rules: defaultdict[int, set[RuleId]] = defaultdict(set)
+    is_coupled = np.zeros(len(ledger.pairs), bool)
+    for channel in ledger.channels:
+        is_coupled |= ledger.mark_senders(channel, channel.tests["is_suspect"]) & is_selected
+    for sender in is_coupled.nonzero()[0].tolist():
+        rules[sender].add(RuleId.CONFIRMATION)
+    for index, channel in enumerate(ledger.channels):
+        tests = channel.tests[
+            channel.mark_uncleared(channel.planned_ranges)
+            & (is_selected & ~is_coupled)[channel.tests["sender"]]
+        ]
+        for sender, rule_id in zip(
+            tests["sender"].tolist(), list_rule_ids(ledger, index, tests, is_coupled), strict=True
+        ):
+            rules[sender].add(rule_id)
+    return rules

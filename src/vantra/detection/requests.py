@@ -13,7 +13,7 @@ from vantra.detection.inference import budget
 from vantra.detection.inference.bursts import list_burst_senders
 from vantra.detection.inference.neighbors import is_survey_due
 from vantra.detection.inference.noise_unit import MIN_DIFFERENCE_COUNT
-from vantra.detection.inference.raw_trains import shape_raw_train
+from vantra.detection.inference.raw_trains import is_train_paired, shape_raw_train
 from vantra.detection.inference.relayed_sizes import MAX_RELATIVE_ERROR, is_sizing_exposed
 from vantra.detection.inference.screening import compute_first_deficit
 from vantra.detection.inference.sizing import has_imprecise_shape
@@ -422,5 +422,8 @@ def build_payload(ledger: Ledger) -> bytes:
         washouts=tuple(x for x in washouts if x[-1]),
         exposed_trains=tuple(x for x in unsized if is_sizing_exposed(ledger, x)),
         grants=tuple(_request_grant(ledger, x) for x in suspects.values()),
+        paired_trains=tuple(
+            x for x, y in suspects.items() if is_train_paired(ledger.channels[y.channel], y.test)
+        ),
     )
     return demand.encode_payload(payload)

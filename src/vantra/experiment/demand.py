@@ -102,6 +102,7 @@ class DemandPayload(msgspec.Struct, frozen=True, array_like=True, gc=False):
     # A suspect's sender, the false-alarm budget for which its train is sized, and whether it may get more.
     grants: tuple[tuple[int, float, bool], ...] = ()
     has_rule_ids: bool = False  # Whether the stored `requests` have their last column. Encoding sets it.
+    paired_trains: tuple[int, ...] = ()  # Senders whose trains should alternate between `PAIRED_PROBES`.
 
 
 _PAYLOAD_DECODER = msgspec.msgpack.Decoder(DemandPayload)

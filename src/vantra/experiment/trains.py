@@ -14,6 +14,7 @@ from scipy.special import ndtri
 
 from vantra.protocol.rounds import Pulse, TrainDesign
 
+PAIRED_PROBES = (0, 1)  # The two probes of a paired train. By default, they push all parameters high and low.
 MIN_CELL_COUNT = 4
 MAX_CELL_COUNT = 64
 # Standard deviations by which a coupled pair should pass its train.
@@ -54,12 +55,19 @@ def draw_schedules(cell_count: int, schedule_count: int, rng: np.random.Generato
 
 def draw_pulses(design: TrainDesign, rng: np.random.Generator) -> tuple[Pulse, ...]:
     schedule = draw_schedules(design.cell_count, 1, rng)[0]
+    if design.opposite_probe_index is not None:
+        starts = (design.start + design.cell_seconds * np.arange(design.cell_count)).tolist()
+        probes = np.where(schedule, design.probe_index, design.opposite_probe_index).tolist()
+        seconds = design.cell_seconds - design.gap_seconds
+        return tuple(Pulse(x, x + seconds, probe) for x, probe in zip(starts, probes, strict=True))
     edges = design.start + design.cell_seconds * np.flatnonzero(np.diff(np.pad(schedule, 1)))
     return tuple(Pulse(start, end, design.probe_index) for start, end in edges.reshape(-1, 2).tolist())
 
 
 def recover_schedule(design: TrainDesign, pulses: tuple[Pulse, ...]) -> NDArray[np.bool_]:
     """Return the schedule from which `draw_pulses` made `pulses`."""
+    if design.opposite_probe_index is not None:
+        return np.array([pulse.probe_index == design.probe_index for pulse in pulses])
     centers = design.start + design.cell_seconds * (np.arange(design.cell_count) + 0.5)
     edges = [time for pulse in pulses for time in (pulse.start, pulse.end)]
     return np.asarray(np.searchsorted(edges, centers) % 2 == 1)

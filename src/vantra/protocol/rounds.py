@@ -54,6 +54,9 @@ class TrainDesign(msgspec.Struct, frozen=True, array_like=True):
     cell_seconds: float
     cell_count: int
     probe_index: int
+    # In a paired train, the other cells push this probe, so that a level which neutral keeps moves both ways.
+    opposite_probe_index: int | None = None
+    gap_seconds: float = 0.0  # Each cell of a paired train ends with this neutral phase.
 
     @property
     def end(self) -> float:

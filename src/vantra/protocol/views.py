@@ -65,6 +65,7 @@ class BoundRow(msgspec.Struct, frozen=True, gc=False):
     release_seconds: float | None
     # The smallest such response that is excluded. None if not recorded, or if no release is excluded.
     release_effect: float | None
+    raw_effect: float | None  # See `ChannelBound.raw_effect`.
 
 
 class VerdictFields(msgspec.Struct, frozen=True, gc=False):
@@ -184,6 +185,7 @@ class EstimateView(msgspec.Struct, frozen=True, gc=False):
     resources: tuple[str, ...]
     push_values: dict[str, float]
     neutral_values: dict[str, float]
+    open_rules: tuple[str, ...]  # The rules that keep the pair from a verdict, such as `raw_readings`.
 
 
 class PairSummary(msgspec.Struct, frozen=True, gc=False):

@@ -96,6 +96,7 @@ export function describeBounds(verdict, resource) {
     .map(
       (bound) =>
         `An effect of ${formatQuantity(bound.ruled_out_effect, bound.unit)} or more on ${bound.channel} is ruled out.` +
+        (bound.raw_effect ? ` Through its outliers or shifts, only from ${formatQuantity(bound.raw_effect, bound.unit)}.` : "") +
         ` Lags tested: ${describeLagRange(bound)}. Releases tested: ${describeReleaseRange(bound)}.`,
     );
   return sentences.join(" ") || `No bound is recorded${resource ? ` for the channels on ${resource}` : ""}.`;

@@ -55,7 +55,9 @@ def list_bounds(verdict: Verdict) -> Sequence[ChannelBound | BoundRow]:
     """Return `bounds`, or the single bound of an uncoupled verdict of format 1."""
     if verdict.bounds or verdict.coupled:
         return verdict.bounds
-    return [BoundRow(verdict.channel, verdict.ruled_out_effect, verdict.ruled_out_lag_seconds, None, None)]
+    return [
+        BoundRow(verdict.channel, verdict.ruled_out_effect, verdict.ruled_out_lag_seconds, None, None, None)
+    ]
 
 
 def is_effect_harmful(receiver: Loop, effect: Effect | PairEstimate) -> bool | None:

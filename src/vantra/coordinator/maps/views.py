@@ -104,6 +104,7 @@ def describe_estimate(topology: Topology, state: ReceiverState, sender_id: str) 
         list_shared_resources(sender, receiver, estimate.channel),
         sender.compute_push_values(probe_index, 1.0) if probe_index < sender.probe_count else {},
         sender.get_neutral_values(),
+        estimate.open_rules,
     )
 
 
@@ -114,6 +115,7 @@ def describe_bound(sender: Loop, receiver: Loop, bound: ChannelBound | BoundRow)
         bound.lag_seconds,
         bound.release_seconds,
         bound.release_effect,
+        bound.raw_effect,
         list_shared_resources(sender, receiver, bound.channel),
         find_channel(receiver, bound.channel).unit,
     )

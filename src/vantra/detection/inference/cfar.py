@@ -76,7 +76,10 @@ def _compute_log_likelihoods(schedules: NDArray[np.bool_], steps: Steps, effect:
     changes = effect * steps.compute_changes(schedules)
     energies = np.einsum("ij,ij->i", changes @ steps.information, changes)
     gains, total = 2 * changes @ steps.scores - energies, steps.residuals @ steps.residuals
-    least_sum = max(total - gains.max(), MIN_RESIDUAL_FRACTION * (total + effect**2))
+    # A slow response reaches only a small part of `effect` within a train.
+    least_sum = max(
+        total - gains.max(), MIN_RESIDUAL_FRACTION * (total + min(effect**2, energies.mean())), 1e-30
+    )
     return np.asarray(-len(steps.residuals) / 2 * np.log(least_sum + (gains.max() - gains)))
 
 

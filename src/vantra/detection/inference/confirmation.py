@@ -14,11 +14,11 @@ from numpy.typing import NDArray
 from scipy.ndimage import median_filter
 
 from vantra.detection.channel import VISIBLE_SCORE, ChannelState
-from vantra.detection.evidence import EXPLORER_DTYPE, LOOK_DTYPE, Neighbor, Segment
+from vantra.detection.evidence import EXPLORER_DTYPE, LOOK_DTYPE, Segment
 from vantra.detection.inference import budget, cfar
 from vantra.detection.inference.exact_values import mark_isolated_readings, measure_rate_changes
 from vantra.detection.inference.phases import CompletedPush
-from vantra.detection.inference.raw_trains import RawTrain
+from vantra.detection.inference.raw_trains import select_raw_train
 from vantra.detection.ledger import Ledger, Suspect
 from vantra.detection.signal.design import NO_INDEX, Design, compute_median
 from vantra.detection.signal.events import SIGNIFICANT_SCORE, list_edges
@@ -219,6 +219,9 @@ def confirm_suspect(
     if not (result := _fit_without_draw(channel, segment, look, suspect.test, boundaries)):
         return None
     (fit, steps), is_variance = result, bool(channel.tests["is_variance"][suspect.test])
+    raw_train = select_raw_train(channel, segment, (sender, probe), boundaries)
+    if raw_train is None and train.opposite_probe_index is not None:
+        return None  # The model's terms for the opposite probe depend on the draw.
     attempt, pair.attempt = pair.attempt, None
     if attempt is None or (attempt.channel, attempt.probe) != (suspect.channel, probe):
         sign, rate = math.copysign(1.0, effect), ledger.settings.false_alarm_rate
@@ -232,9 +235,6 @@ def confirm_suspect(
     equations = _measure_steps(fit, steps, window, _transform_readings(channel, fit, suspect.test))
     if shape:
         equations = equations._replace(compute_changes=_bind_shape(fit, look, shape, boundaries))
-    raw = channel.model.neighbors.get(sender, Neighbor()).raw_responses.get(probe)
-    raw_train = RawTrain(channel, segment, raw.view, boundaries) if raw else None
-    raw_train = raw_train if raw_train and raw_train.is_measurable else None
     edges = cfar.evaluate_edges(
         schedule,
         raw_train.measure_steps(scale) if raw_train else equations,

@@ -23,6 +23,8 @@ from vantra.detection.signal.spread import NEUTRAL_FRACTION
 from vantra.experiment.lag import FloatArray
 
 STORED_PRECISION = 2.0**-23  # Of a stored reading, relative to its distance from its segment's baseline.
+# A moving median repeats hundreds of values. No device has that many codes, so only their sum is tested.
+MAX_SINGLE_VALUE_COUNT = 8
 _Pulse = tuple[int | None, float, float]  # The sender's index, or None for the own loop; start; end.
 
 
@@ -123,7 +125,7 @@ def _list_occurrences(channel: ChannelState, values: Sequence[float]) -> list[ev
 
 def _list_value_sets(values: Sequence[float]) -> list[list[float]]:
     """A push may change the rate of one value, or of all of them."""
-    return [[x] for x in values] + [list(values)] * (len(values) > 1)
+    return [[x] for x in values if len(values) <= MAX_SINGLE_VALUE_COUNT] + [list(values)] * (len(values) > 1)
 
 
 def follow_shapes(

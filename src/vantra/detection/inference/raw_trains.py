@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from vantra.detection.channel import ChannelState
-from vantra.detection.evidence import RawResponse, Segment
+from vantra.detection.evidence import Neighbor, RawResponse, Segment
 from vantra.detection.inference import cfar
 from vantra.detection.signal.design import compute_median
 from vantra.detection.signal.raw_views import RawView, unwrap_counter
@@ -59,10 +59,6 @@ class RawTrain:
         order = order[(times[order] > boundaries[0] - margin) & (times[order] <= end)]
         self.times, self.values = times[order], values[order]
 
-    @property
-    def is_measurable(self) -> bool:
-        return len(self.times) > MIN_CELL_COUNT
-
     def measure_steps(self, scale: float) -> cfar.Steps:
         """Return the equations for effects in units of `scale`."""
         values = self.values - self._level
@@ -96,3 +92,19 @@ class RawTrain:
             adjusted_readings=readings.tolist(),
             fitted_readings=(fitted + (readings - fitted).mean()).tolist(),
         )
+
+
+def select_raw_train(
+    channel: ChannelState, segment: Segment, key: tuple[int, int], boundaries: FloatArray
+) -> RawTrain | None:
+    """Return the train of the test with the sender and probe `key`, if the raw readings are to test it."""
+    response = channel.model.neighbors.get(key[0], Neighbor()).raw_responses.get(key[1])
+    train = RawTrain(channel, segment, response.view, boundaries) if response else None
+    return train if train and len(train.times) > MIN_CELL_COUNT else None
+
+
+def is_train_paired(channel: ChannelState, test: int) -> bool:
+    response = channel.model.neighbors.get(int(channel.tests["sender"][test]), Neighbor()).raw_responses.get(
+        int(channel.tests["probe"][test])
+    )
+    return bool(response and response.is_paired)

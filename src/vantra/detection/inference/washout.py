@@ -27,6 +27,7 @@ from vantra.detection.inference.raw_scale import (
     SETTLING_TRIALS,
     measure_settled_scale,
 )
+from vantra.detection.inference.raw_trains import is_train_paired
 from vantra.detection.inference.release_levels import has_steady_level
 from vantra.detection.inference.release_steps import compute_rise_bound, has_rise
 from vantra.detection.inference.screening import compute_first_deficit
@@ -486,6 +487,8 @@ def compute_train_washout(ledger: Ledger, suspect: Suspect) -> float:
     shape = channel.build_signal_model().get_shape(sender, probe)
     washout = ledger.pairs[sender].washouts.get(suspect.channel, Washout())
     if not (shape and score >= CERTAIN_SCORE and (washout.is_requested or washout.changed_count)):
+        return 0.0
+    if is_train_paired(channel, suspect.test):  # The opposite probe ends the response.
         return 0.0
     seconds = shape.fall.delay + START_TOLERANCE_TRIALS * channel.trial_seconds
     # One level shift also fits a shape that never falls, so only repeated rises justify half of a hold.

@@ -21,6 +21,7 @@ from vantra.detection.inference.looks import BoolArray, IndexArray
 from vantra.detection.inference.measurement import SUSPECT_SCORE
 from vantra.detection.inference.screening import MIN_GROWTH
 from vantra.detection.rules.interface import Bound, MeasurementRequest, RuleResult
+from vantra.detection.rules.paired_trains import pair_response, request_latch_train
 from vantra.detection.rules.raw_series import EXCURSION_MULTIPLE, RawReadings
 from vantra.detection.signal.raw_views import HORIZON_TRIALS, RAMP_TRIALS, RawRegression, RawSize, RawView
 from vantra.detection.signal.regression import SegmentFit
@@ -188,7 +189,7 @@ def _examine_tests(
             min(float(widths[test]), MAX_WIDTH_HORIZONS * horizon),
             is_deferred=not is_due[test],
             overrides_model=bool(response or is_refuted[test] or readings.is_counter),
-            response=response,
+            response=response and pair_response(channel, int(history.indexes[test]), response),
         )
         results.append(request if response or added_counts[test] else Bound(float(bounds[test])))
     return results
@@ -216,6 +217,8 @@ def _is_misfit(channel: ChannelState, history: RawHistory, test: int, has_excurs
     row, is_confirmed = channel.tests[history.indexes[test]], history.is_confirmed[test]
     sender, probe, failure_count = row[["sender", "probe", "failure_count"]].item()
     neighbor = channel.model.neighbors.get(sender, Neighbor())
+    if probe in neighbor.raw_responses and history.train_counts[test]:
+        return True
     if history.train_counts[test] >= MAX_TRAIN_COUNT and not neighbor.shapes:
         return True
     # A spread explains excursions, and a shape often needs a second attempt, with washouts.
@@ -237,6 +240,7 @@ def evaluate_rule(fit: RawFit, history: RawHistory) -> dict[int, RuleResult]:
     is_due = (history.previous["rule_id"] == RuleId.RAW_READINGS) & (history.previous["deficit"] > 0)
     is_due &= history.is_washed_out | history.is_confirmed
     is_due |= (history.look_counts >= 2 * MAX_LOOK_COUNT) | is_misfit | readings.is_counter
+    is_due |= np.isin(tests["sender"], [x for x, y in channel.model.neighbors.items() if y.raw_responses])
     groups = [(readings, ~is_visible)]
     for sender in sorted(set(tests["sender"][is_misfit].tolist())):
         groups.append((RawReadings(*fit, sender), is_misfit & (tests["sender"] == sender)))
@@ -245,4 +249,11 @@ def evaluate_rule(fit: RawFit, history: RawHistory) -> dict[int, RuleResult]:
         examined = _examine_tests(channel, readings, history.select_tests(selection), is_due[selection])
         results.update(zip(history.indexes[selection].tolist(), examined, strict=True))
     _add_opposite_probes(channel, results)
+    is_known = np.isin(
+        tests["sender"], [x for x, y in channel.model.neighbors.items() if y.shapes or y.raw_responses]
+    )
+    for index, is_confirmed in zip(
+        history.indexes[is_known].tolist(), history.is_confirmed[is_known], strict=True
+    ):
+        results[index] = request_latch_train(channel, index, is_confirmed) or results[index]
     return results

@@ -81,6 +81,7 @@ class Requests(NamedTuple):
     holds_relays: NDArray[np.bool_]  # It is a train for which all loops on the channel's resources hold.
     grants: NDArray[np.float32]  # The false-alarm budget for which a confirmation is sized.
     may_borrow: NDArray[np.bool_]  # It can be shorter with a larger grant.
+    is_paired: NDArray[np.bool_]  # See `DemandPayload.paired_trains`.
 
     @property
     def probe_keys(self) -> IntArray:
@@ -248,7 +249,9 @@ class RoundDemand:
         is_carried = np.zeros(len(fleet.senders.values), bool)  # By pair.
         self._washout_cells = np.zeros((len(fleet.senders.values), 2), np.int32)  # By pair: screening, train.
         self._priorities = np.full(len(fleet.senders.values), UNMAPPED_PRIORITY, np.int32)  # By pair.
-        self._is_exposed, self._may_borrow = np.zeros((2, len(fleet.senders.values)), bool)  # By pair.
+        self._is_exposed, self._may_borrow, self._is_paired = np.zeros(
+            (3, len(fleet.senders.values)), bool
+        )  # By pair.
         self._grants = np.zeros(len(fleet.senders.values), np.float32)  # By pair.
         self.is_unscreened = np.zeros(len(fleet.channel_loops), bool)  # By channel.
         for index, loop_id in enumerate(fleet.loop_ids):
@@ -276,6 +279,8 @@ class RoundDemand:
                         self._grants[pair], self._may_borrow[pair] = grant, may_borrow
                     for sender in payload.exposed_trains:
                         self._is_exposed[fleet.senders.offsets[index] + sender] = True
+                    for sender in payload.paired_trains:
+                        self._is_paired[fleet.senders.offsets[index] + sender] = True
                     if summary.carried_senders and request.remaining_fraction > SHARED_DEADLINE_FRACTION:
                         is_carried[fleet.senders.offsets[index] + summary.carried_senders] = True
         loops = np.array(indexes, np.int64)
@@ -388,6 +393,7 @@ class RoundDemand:
             (counts > 0) & ~self._is_exposed[pairs],
             (counts > 0) * self._grants[pairs],
             (counts > 0) & self._may_borrow[pairs],
+            (counts > 0) & self._is_paired[pairs],
         )
 
     def _compute_washout_limits(

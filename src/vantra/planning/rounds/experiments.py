@@ -6,7 +6,7 @@ from itertools import islice
 import numpy as np
 from msgspec.structs import replace
 
-from vantra.experiment.trains import draw_pulses
+from vantra.experiment.trains import PAIRED_PROBES, draw_pulses
 from vantra.leasing.rules import iterate_free_indexes
 from vantra.planning.rounds.arrays import IntArray
 from vantra.planning.rounds.fleet import FleetArrays
@@ -31,10 +31,14 @@ def _build_pulses(
 ) -> tuple[tuple[Pulse, ...], TrainDesign | None]:
     """Each of `blocks` is a length, followed by a row of `Blocks`."""
     pulses = []
-    for length, probe, width, pulse_count, cell_count, _ in blocks:
+    for length, probe, width, pulse_count, cell_count, gap, is_paired in blocks:
         seconds = width * cell_seconds
         if cell_count:
             train = TrainDesign(start, seconds, cell_count, probe)
+            if is_paired:
+                train = replace(
+                    train, opposite_probe_index=sum(PAIRED_PROBES) - probe, gap_seconds=gap * cell_seconds
+                )
             return draw_pulses(train, rng), train
         pulses += [
             Pulse(start + x * seconds, start + (x + 1) * seconds, probe) for x in range(0, 2 * pulse_count, 2)

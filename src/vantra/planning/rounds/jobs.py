@@ -47,7 +47,8 @@ class Blocks(NamedTuple):
     width_cells: IntArray
     pulse_counts: IntArray  # For a train, the largest possible number. 0 if nothing fits.
     train_cell_counts: IntArray  # 0 for screening.
-    gap_cells: IntArray  # After the block.
+    gap_cells: IntArray  # After the block, and in a paired train after each pulse.
+    is_paired: NDArray[np.bool_]  # Of a train; see `TrainDesign.opposite_probe_index`.
 
     @property
     def lengths(self) -> IntArray:
@@ -176,9 +177,12 @@ def _shape_blocks(
     widths, counts = choose_pulses(demand, requests, blocks, np.column_stack(bounds).astype(float)).T
     widths = np.where(is_train, cell_widths, np.maximum(widths + ramps, 1))
     counts = np.minimum(counts, ((limits.total_cells - phases) // widths + 1) // 2).clip(min=0)
-    return Blocks(
-        probes, widths, np.where(is_train, cell_counts // 2, counts), cell_counts.clip(min=0), phases
-    )
+    # A paired train needs a pulse and a neutral phase in each cell, and serves no other train's request.
+    is_unpaired = (requests.cell_counts > 0) & ~requests.is_paired
+    is_paired = (cell_counts > 0) & (np.bincount(blocks, is_unpaired, len(phases)) == 0)
+    is_paired &= (widths >= 2 * phases) & (cell_counts <= limits.pulse_counts)
+    counts = np.where(is_train, cell_counts // (2 - is_paired), counts)
+    return Blocks(probes, widths, counts, cell_counts.clip(min=0), phases, is_paired)
 
 
 def compute_lock_loads(fleet: FleetArrays, senders: IntArray, lengths: IntArray) -> FloatArray:
@@ -216,7 +220,12 @@ def _divide_blocks(blocks: Blocks, limits: _Limits, hazard_per_cell: float) -> B
     width_counts = np.sqrt(PART_OVERHEAD / (hazard_per_cell * widths))
     min_counts = np.where(is_train, MIN_CELL_COUNT // 2, 1)
     counts = round_nearest(np.minimum(np.maximum(width_counts / 2, min_counts), blocks.pulse_counts))
-    return blocks._replace(width_cells=widths, pulse_counts=counts, train_cell_counts=2 * counts * is_train)
+    cell_counts = np.minimum(2 * counts, blocks.train_cell_counts)
+    is_paired = blocks.is_paired & (widths >= 2 * limits.phase_cells)
+    counts = np.where(is_train, cell_counts // (2 - is_paired), counts)
+    return blocks._replace(
+        width_cells=widths, pulse_counts=counts, train_cell_counts=cell_counts, is_paired=is_paired
+    )
 
 
 def _share_faulty_round(fleet: FleetArrays, senders: IntArray, lengths: IntArray) -> FloatArray:
