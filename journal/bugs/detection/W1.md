@@ -22,6 +22,9 @@ Under a hold cap below 107 trials there is no washout, and the limit in `docs/er
 It still misfired where the fit of large lagged responses left large residuals: a channel that had its true unit lost its washout in the third hold, and ended at 2 to 5 times that unit.
 A rise from a level near 0 on a lagged channel no longer counts while the known responses can explain the new level.
 
+The bound from washouts also pooled the late readings of later holds, in which other neighbours had resumed exploring, and so rose from 1 to several hundred.
+The changes while every neighbour held now bound it too.
+
 **What failed.** [The check of coincidences](../../irregular-responses.md), a scale with the decays removed, and a bound from the calmest
 readings. None had calm readings to work with: in four fleets, most channels kept a unit of 4 to 290 times the true one.
 

@@ -156,22 +156,21 @@ def _estimate_decay_scale(channel: ChannelState, min_count: int) -> float:
     return max(min(scales, default=math.inf), compute_min_scale(channel))
 
 
-def _list_settled_changes(channel: ChannelState, segment: Segment) -> FloatArray:
-    """Return the changes `SETTLING_TRIALS` or more after the last move of any loop on the channel."""
+def _list_settled_changes(channel: ChannelState, segment: Segment) -> list[FloatArray]:
+    """Return the changes `SETTLING_TRIALS` after the last planned move, and those while all loops held."""
     times, (changes, marks) = segment.get_readings()[0][:-1], _mark_undisturbed_changes(segment)
     starts = np.frombuffer(segment.explorers, EXPLORER_DTYPE)["start"]
     moves = np.sort([*segment.transient_starts, *starts, *np.frombuffer(segment.pulses, PULSE_DTYPE)["end"]])
     elapsed = times - moves[moves.searchsorted(times, side="right") - 1]
-    return np.asarray(changes[marks[2] & (elapsed > SETTLING_TRIALS * channel.trial_seconds)])
+    return [changes[x & (elapsed > SETTLING_TRIALS * channel.trial_seconds)] for x in marks[2:]]
 
 
 def measure_settled_scale(channel: ChannelState) -> float:
     """Return the noise after all responses have decayed; infinite unless it is needed and measured."""
     segments = channel.model.segments if channel.needs_settled_readings else []
-    changes = np.concatenate([np.empty(0), *(_list_settled_changes(channel, x) for x in segments)])
-    if len(changes) < PRECISE_COUNT:
-        return math.inf
-    return max(estimate_unit(changes), compute_min_scale(channel))
+    parts = zip(*(_list_settled_changes(channel, x) for x in segments), strict=True)
+    units = [estimate_unit(x) for x in map(np.concatenate, parts) if len(x) >= PRECISE_COUNT]
+    return max(min(units), compute_min_scale(channel)) if units else math.inf
 
 
 def bound_operating_unit(channel: ChannelState) -> float:
