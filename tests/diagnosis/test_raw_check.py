@@ -39,10 +39,12 @@ def test_complete_limit_excludes_a_harm_of_rare_spikes():
     [
         ("larger_spikes", 0),
         ("frequent_spikes", 0.3),
-        ("battery", 0),
-        ("tank", 0),
+        ("battery", 0.25),
+        ("tank", 0.15),
         ("counter", 0.3),
-        ("tank_and_dead_zone", 0),
+        ("tank_and_dead_zone", 0.1),
+        ("latch", 0.15),
+        ("latch_and_dead_zone", 0.15),
     ],
 )
 def test_limit_is_complete_and_safe(name, min_high):
@@ -74,3 +76,18 @@ def test_limit_on_a_level_follows_the_stated_horizon(hours):
     )
     assert (diagnosis.incomplete_receivers, diagnosis.channels[0].horizon_seconds) == ({}, 3600 * hours)
     assert 0.8 * 0.5 / hours <= diagnosis.limits[0].high <= 1.05 * 0.5 / hours
+
+
+def test_limit_excludes_a_push_that_makes_a_known_error_code_frequent():
+    rng = np.random.default_rng(0)
+
+    def add_codes(experiment, times, values):
+        probabilities = np.full(len(times), 0.02)
+        for pulse, push in zip(experiment.pulses, experiment.push_values, strict=True):
+            probabilities[(times > pulse.start) & (times < pulse.end)] += 0.4 * (push["a"] > 0.2)
+        values[rng.random(len(times)) < probabilities] = -9999
+
+    diagnosis, _ = diagnose_response(
+        compute_dead_zone_effect, edit_readings=add_codes, error_codes=(-9999.0,)
+    )
+    assert (diagnosis.incomplete_receivers, diagnosis.limits[0].high <= 0.2) == ({}, True), diagnosis.limits

@@ -38,7 +38,7 @@ from vantra.diagnosis.limits import (
     exceeds_tolerance,
     is_check_ambiguous,
 )
-from vantra.diagnosis.outliers import SplitRecording, split_recordings
+from vantra.diagnosis.outliers import MIN_EXCURSION_SCORE, SplitRecording, add_error_codes, split_recordings
 from vantra.diagnosis.raw_check import RawCheck
 from vantra.diagnosis.recordings import Recording
 from vantra.diagnosis.regression import Estimates, estimate_effects
@@ -52,6 +52,8 @@ MIN_SCAN_COUNT = 3
 MAX_SCAN_COUNT = 8
 REFINEMENT_PULSE_COUNT = 16
 MIN_REFINEMENT_PULSE_COUNT = 6
+# A short pulse costs a thirtieth of a sustained hold, so it is worth locating a limit twice as precisely.
+PULSE_LOSS_FACTOR = 0.5
 MIN_PULSE_GAIN = 6.0  # The expected reduction of a limit's variance, in squared levels.
 # A corner gets the first number of pulses, and each further one while its check is ambiguous.
 CHECK_PULSE_COUNTS = (2, 6, 14)
@@ -138,6 +140,7 @@ class Assessment:
         self.case = case
         self.max_level = math.floor(MAX_LEVEL * amplitude)
         self.requests: list[PushRequest] = []
+        self._raw_recordings = {(x.receiver, x.tokens[0]): x for x in recordings}
         self._recordings = remove_error_codes(case.targets, sorted(recordings, key=lambda x: x.tokens))
         self._abandoned = abandoned
         self._fits = fits or FitCache()
@@ -158,7 +161,7 @@ class Assessment:
             for x, curves in self.curves.items()
         }
         limits = [
-            Limit(side, {x: self.curves[x][side] for x in targets}, allowances, max_level)
+            Limit(side, {x: self.curves[x][side] for x in targets}, allowances, max_level, PULSE_LOSS_FACTOR)
             for side, max_level in self.max_levels.items()
         ]
         # By side: the last level of the recommended range, and the target that sets it.
@@ -168,6 +171,8 @@ class Assessment:
         self.sustained_tests: dict[Target, SustainedTest] = {}  # A level has none.
         self.raw_checks: dict[Target, RawCheck] = {}
         self._request_missing(list_scan_pushes(case, self.max_level), 1, case.targets, is_joint=False)
+        for target in [] if self.requests else targets:
+            self._request_missing(self._list_isolated_pushes(target), 2, [target], is_joint=False)
         if not self._request_refinement([x for x in limits if not self._is_limit_at_step(x)], is_joint=False):
             self._check_corners()
         for target in [] if self.requests else targets:
@@ -299,6 +304,19 @@ class Assessment:
                 groups.setdefault(missing, []).append(target)
         for missing, group in groups.items():
             self._add_request(group, missing)
+
+    def _list_isolated_pushes(self, target: Target) -> list[Direction]:
+        """Return those whose large harm a further push lacks. One pulse cannot tell a peak from a spike."""
+        pushes = []
+        for side, curve in self.curves[target].items() if target.moment == "mean" else ():
+            levels, sizes = curve.points.levels, compute_harm(target.goal, curve.points.effects)
+            min_size = MIN_EXCURSION_SCORE * target.summary.noise_unit / target.tolerance
+            pushes += [
+                scale_direction(side, int(level))
+                for level, size in zip(levels, sizes, strict=True)
+                if size > min_size and (sizes[levels > level] < size / 2).any()
+            ]
+        return [x for x in pushes if self.count_pulses(target, x) < 2]
 
     def _get_pulse_budget(self) -> int:
         budget = MAX_REFINEMENT_COUNT * REFINEMENT_PULSE_COUNT
@@ -446,20 +464,28 @@ class Assessment:
         ]
 
     def _check_raw_readings(self) -> None:
-        groups: dict[Direction, dict[Target, Lag]] = {}
+        groups: dict[tuple[Direction, ...], dict[Target, Lag]] = {}
         for target, test in list(self.sustained_tests.items()):
             result: SustainedTest | RawCheck = test
             if target.moment == "mean":
-                recordings, lag = self._split_recordings[target], self.lags[target]
+                recordings = [self._restore_error_codes(target, x) for x in self._split_recordings[target]]
+                lag = self.lags[target]
                 check = RawCheck(self._fitted_targets[target], recordings, lag, test, self.max_levels)
                 result = self.raw_checks[target] = check
                 if check.horizon_seconds:
                     del self.sustained_tests[target]
-                for push in check.requests if target.receiver not in self._abandoned else ():
-                    groups.setdefault(push, {})[target] = lag
+                for pushes in check.requests if target.receiver not in self._abandoned else ():
+                    groups.setdefault(pushes, {})[target] = lag
             self.curves[target] = result.curves
             self._lower_levels(result.levels, target)
         self.requests += [
-            PushRequest([push], lags, is_sustained=True, has_long_reference=True)
-            for push, lags in groups.items()
+            PushRequest(list(pushes), lags, is_sustained=True, has_long_reference=len(pushes) == 1)
+            for pushes, lags in groups.items()
         ]
+
+    def _restore_error_codes(self, target: Target, split: SplitRecording) -> SplitRecording:
+        recording, channel = split.recording, target.channel.id
+        times = self._raw_recordings[recording.receiver, recording.tokens[0]].series[channel].times
+        return add_error_codes(
+            target, split, np.setdiff1d(times, [*recording.series[channel].times, *split.times])
+        )

@@ -18,7 +18,7 @@ from vantra.protocol.diagnoses import Shape
 
 SAMPLE_COUNT = 400
 # The deviation's standard deviation at the last level, relative to the response's size, and its probability.
-_DEVIATIONS, _DEVIATION_PROBABILITIES = np.array([0.0, 0.15, 1.0]), (0.85, 0.1, 0.05)
+_DEVIATIONS, DEVIATION_PROBABILITIES = np.array([0.0, 0.15, 1.0]), (0.85, 0.1, 0.05)
 # Of a response at all, on a direction where the sweep saw none.
 UNSEEN_RESPONSE_PROBABILITY = 0.15
 
@@ -102,7 +102,7 @@ def fit_curve(
     points: Points,
     prior: Prior,
     rng: np.random.Generator,
-    deviation_probabilities: Sequence[float] = _DEVIATION_PROBABILITIES,
+    deviation_probabilities: Sequence[float] = DEVIATION_PROBABILITIES,
 ) -> Curve:
     levels, effects, covariance = points
     size = max(prior.size, np.max(np.abs(effects) - 2 * np.sqrt(np.diag(covariance)), initial=0.0))

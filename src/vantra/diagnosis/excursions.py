@@ -50,14 +50,15 @@ class ExcursionCurve(NamedTuple):
 
 def count_exposures(target: Target, recordings: Iterable[SplitRecording]) -> dict[Direction, Exposure]:
     counts, sizes = defaultdict[Direction, int](int), defaultdict[Direction, list[float]](list)
-    for recording, excursion_times, excursion_sizes in recordings:
+    for split in recordings:
+        recording, is_counted = split.recording, np.isin(split.times, split.counted_times)
         edges = np.ravel(recording.edges) + target.expected_lag.delay
         pushes = [NEUTRAL, *(y for x in recording.get_measured_pushes() for y in (x, NEUTRAL))]
-        times = np.concatenate([excursion_times, recording.series[target.channel.id].times])
-        phases = np.searchsorted(edges, times)
+        phases = np.searchsorted(edges, split.counted_times)
         for push, count in zip(pushes, np.bincount(phases, minlength=len(pushes)).tolist(), strict=True):
             counts[push] += count
-        for phase, size in zip(phases.tolist(), excursion_sizes.tolist(), strict=False):
+        phases = np.searchsorted(edges, split.times[is_counted])
+        for phase, size in zip(phases.tolist(), split.sizes[is_counted].tolist(), strict=True):
             sizes[pushes[phase]].append(size / target.tolerance)
     return {push: Exposure(count, np.array(sizes[push])) for push, count in counts.items() if count}
 

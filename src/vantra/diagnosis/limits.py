@@ -32,8 +32,12 @@ class Limit:
         curves: Mapping[Target, Curve],
         allowances: Mapping[Target, float],
         max_level: int,
+        loss_factor: float = 1.0,
     ) -> None:
-        """`allowances` has the fraction of a target's tolerance that `direction` may use (default: 1)."""
+        """`allowances` has the fraction of a target's tolerance that `direction` may use (default: 1).
+
+        `loss_factor` scales the loss of range at which the limit is final.
+        """
         self.direction = direction
         self._harms = {
             target: compute_harm(target.goal, curve.samples[:, : max_level + 1]) / allowances.get(target, 1.0)
@@ -54,7 +58,7 @@ class Limit:
         # The targets that keep the limit from being wider.
         self.uncertain_targets: list[Target] = []
         noise = min(self.cause.summary.noise_unit / self.cause.tolerance, 1.0) if self.cause else 0.0
-        max_loss = 1 + min(MAX_LOST_LEVELS * noise, MAX_LOST_FRACTION * harmless_levels.mean())
+        max_loss = 1 + loss_factor * min(MAX_LOST_LEVELS * noise, MAX_LOST_FRACTION * harmless_levels.mean())
         if np.maximum(harmless_levels - self.level, 0).mean() > max_loss:
             self.uncertain_targets = [
                 target

@@ -1,10 +1,9 @@
-"""Separates a channel's isolated excursions from the readings that the Gaussian fit of its mean uses.
+"""Separates a channel's excursions and level shifts from the readings that the fit of its mean uses.
 
-Nothing is discarded: `excursions.py` checks that a push changes neither their frequency nor their size.
+Nothing is discarded: `raw_check.py` checks whether a push causes them.
 """
 
 from collections.abc import Sequence
-from itertools import compress
 from typing import NamedTuple
 
 import numpy as np
@@ -21,7 +20,10 @@ from vantra.experiment.lag import FloatArray, Lag
 # In standard deviations of the other readings. A smaller outlier hardly changes the fit's noise level.
 MIN_EXCURSION_SCORE = 10.0
 MIN_CANDIDATE_SCORE = 6.0  # Gaussian noise does not reach it.
+MIN_CANDIDATE_INFORMATION = 1e-3  # In readings. With less, the model already explains the candidate.
 MAX_EXCURSION_FRACTION = 0.15  # More frequent ones are the channel's noise, which the fit measures.
+MAX_THRESHOLD_RATIO = 2.0  # To the lowest of its hold, for a reading that is counted.
+MAX_ERROR_CODE_FRACTION = 0.2  # A push may turn this fraction of the readings into codes, as in a clearance.
 MEDIAN_READING_COUNT = 9  # A moving median of this length removes runs of up to 4 readings.
 # A wrong lag leaves this fraction of a response in the readings around its edges.
 MISFIT_FRACTION, MISFIT_READING_COUNT = 0.5, 5
@@ -30,9 +32,15 @@ TIE_BREAK_FRACTION = 0.1
 
 
 class SplitRecording(NamedTuple):
-    recording: Recording  # Without the excursions.
+    """Sizes are in the channel's unit, with their signs."""
+
+    recording: Recording  # Without the excursions and the steps.
     times: FloatArray  # Of the excursions.
-    sizes: FloatArray  # In the channel's unit, with their signs.
+    sizes: FloatArray
+    step_times: FloatArray  # Of the first reading after each level shift between short pulses.
+    step_sizes: FloatArray
+    # Of the readings in which an excursion would show. Near a large edge, it stays in `recording`.
+    counted_times: FloatArray
 
 
 def split_recordings(target: Target, recordings: Sequence[Recording]) -> list[SplitRecording]:
@@ -46,18 +54,39 @@ def split_recordings(target: Target, recordings: Sequence[Recording]) -> list[Sp
             groups.setdefault(len(recording.pushes[0]) > 1, {})[index] = recording
     for group in groups.values():
         sizes.update(zip(group, _measure_pulse_excursions(target, [*group.values()]), strict=True))
-    return [_split_recording(target, x, sizes.get(index, np.zeros(0))) for index, x in enumerate(recordings)]
+    return [
+        _split_recording(target, x, sizes.get(index, np.zeros((3, 0)))) for index, x in enumerate(recordings)
+    ]
 
 
-def _split_recording(target: Target, recording: Recording, sizes: FloatArray) -> SplitRecording:
-    """`sizes` are those of the last readings, and 0 for an ordinary one."""
-    if not sizes.any():
-        return SplitRecording(recording, np.zeros(0), np.zeros(0))
+def add_error_codes(target: Target, split: SplitRecording, times: FloatArray) -> SplitRecording:
+    """Count the error codes at `times` as harmful excursions. Their values say nothing of a size."""
+    size = target.tolerance / MAX_ERROR_CODE_FRACTION * (-1 if target.goal == "maximize" else 1)
+    return split._replace(
+        times=np.append(split.times, times),
+        sizes=np.append(split.sizes, np.full(len(times), size)),
+        counted_times=np.append(split.counted_times, times),
+    )
+
+
+def _split_recording(target: Target, recording: Recording, rows: FloatArray) -> SplitRecording:
+    """`rows` has the excursions, the steps and the thresholds of the last readings."""
     series = recording.series[target.channel.id]
-    sizes = np.concatenate([np.zeros(len(series.times) - len(sizes)), sizes])
-    times, values = ([*compress(x, sizes == 0)] for x in (series.times, series.values))
-    recording = replace(recording, series={target.channel.id: Series(series.start, times, values)})
-    return SplitRecording(recording, np.array(series.times)[sizes != 0], sizes[sizes != 0])
+    times = np.array(series.times)
+    spikes, steps, thresholds = np.pad(rows, [(0, 0), (len(times) - rows.shape[1], 0)])
+    is_sensitive = (thresholds > 0) & (thresholds < MAX_THRESHOLD_RATIO * rows[2].min(initial=np.inf))
+    if rows[:2].any():
+        values = series.values - steps.cumsum()
+        series = Series(series.start, times[spikes == 0].tolist(), values[spikes == 0].tolist())
+        recording = replace(recording, series={target.channel.id: series})
+    return SplitRecording(
+        recording,
+        times[spikes != 0],
+        spikes[spikes != 0],
+        times[steps != 0],
+        steps[steps != 0],
+        times[is_sensitive],
+    )
 
 
 def _measure_sustained_excursions(target: Target, recording: Recording) -> FloatArray:
@@ -66,25 +95,23 @@ def _measure_sustained_excursions(target: Target, recording: Recording) -> Float
     times, values = np.array(series.times), np.array(series.values)
     edges = np.searchsorted(times, np.ravel(recording.edges))
     if len(values) < MEDIAN_READING_COUNT:
-        return np.zeros(0)
+        return np.zeros((3, 0))
     medians = median_filter(values, MEDIAN_READING_COUNT, mode="mirror")
-    # The noise and the slope differ between the phases, and a delayed response reaches into the next.
-    scales = np.concatenate([np.full(len(x), _measure_scale(np.diff(x))) for x in np.split(values, edges)])
-    scales = np.maximum(
-        maximum_filter1d(scales, MEDIAN_READING_COUNT) / np.sqrt(2), target.summary.noise_unit
-    )
-    changes = maximum_filter1d(np.abs(np.diff(medians, prepend=medians[0])), MEDIAN_READING_COUNT)
     sizes = values - medians
-    # The transient of the hold's start is monotonic, and so is a response that a short phase cuts off.
-    is_usable = np.arange(len(values)) >= MEDIAN_READING_COUNT // 2
+    # The noise differs between the phases, and a delayed response reaches into the next.
+    scales = np.concatenate([np.full(len(x), measure_scale(x)) for x in np.split(sizes, edges)])
+    scales = np.maximum(maximum_filter1d(scales, MEDIAN_READING_COUNT), target.summary.noise_unit)
+    changes = maximum_filter1d(np.abs(np.diff(medians, prepend=medians[0])), MEDIAN_READING_COUNT)
+    thresholds = MIN_EXCURSION_SCORE * scales + (1 + MISFIT_FRACTION) * changes
+    # The median cuts off the transient of the hold's start, and the response in a short phase.
+    thresholds[: MEDIAN_READING_COUNT // 2] = np.inf
     for start, end in zip(edges, [*edges[1:], len(values)], strict=True):
         if end - start <= MEDIAN_READING_COUNT // 2 + 1:
-            is_usable[start : end + MEDIAN_READING_COUNT // 2] = False
-    thresholds = MIN_EXCURSION_SCORE * scales + (1 + MISFIT_FRACTION) * changes
-    return np.asarray(sizes * (is_usable & (np.abs(sizes) > thresholds)))
+            thresholds[start : end + MEDIAN_READING_COUNT // 2] = np.inf
+    return np.array([sizes * (np.abs(sizes) > thresholds), 0 * sizes, thresholds])
 
 
-def _measure_scale(deviations: FloatArray) -> float:
+def measure_scale(deviations: FloatArray) -> float:
     return float(np.median(np.abs(deviations))) / MEDIAN_DEVIATION if len(deviations) else 0.0
 
 
@@ -99,7 +126,7 @@ def _measure_pulse_excursions(target: Target, recordings: Sequence[Recording]) -
     """
 
     def count_excursions(sizes: list[FloatArray]) -> int:
-        return sum(map(np.count_nonzero, sizes))
+        return sum(int(np.count_nonzero(x[:2])) for x in sizes)
 
     best = _delete_outliers(target, recordings, target.expected_lag)
     if count_excursions(best):
@@ -111,37 +138,50 @@ def _measure_pulse_excursions(target: Target, recordings: Sequence[Recording]) -
 
 
 def _delete_outliers(target: Target, recordings: Sequence[Recording], lag: Lag) -> list[FloatArray]:
-    """Delete the reading with the largest studentized residual, until none is large. Return their sizes."""
+    """Return the `rows` of `_split_recording` for each of `recordings`."""
     segments = _build_segments(target, recordings, lag)
     if len(segments) != len(recordings):
-        return [np.zeros(0)] * len(recordings)
+        return [np.zeros((3, 0))] * len(recordings)
     weights = block_diag(*(compute_weights(target, x, lag)[0][0] for x in segments))
     design = np.hstack([x.compute_responses(lag) for x in segments])
     values = np.concatenate([x.values for x in segments])
     weighted = design @ weights
     solver = np.linalg.solve(weighted @ design.T + RIDGE * np.eye(len(design)), weighted)
     residual_weights = weights - weighted.T @ solver
-    distances = np.concatenate([np.abs(x.values - np.median(x.values)) for x in segments])
+    # The candidates are an excursion at each reading, and then a step before each.
+    products = np.hstack([residual_weights, residual_weights[:, ::-1].cumsum(axis=1)[:, ::-1]])
+    products = np.vstack([products, products[::-1].cumsum(axis=0)[::-1]])
+    residuals = products[:, : len(values)] @ values
+    distances = np.concatenate([*(np.abs(x.values - np.median(x.values)) for x in segments), 0 * values])
     priorities = 1 + TIE_BREAK_FRACTION * distances / max(distances.max(), RIDGE)
-    remaining, deleted = residual_weights.copy(), list[int]()
-    while True:
-        is_testable = remaining.diagonal() > 1e-3
-        scores = is_testable * np.abs(remaining @ values) / np.sqrt(remaining.diagonal().clip(1e-3))
-        index = int((scores * priorities).argmax())
-        if scores[index] < MIN_CANDIDATE_SCORE or len(deleted) >= MAX_EXCURSION_FRACTION * len(values):
-            break
-        deleted.append(index)
-        remaining -= np.outer(remaining[index], remaining[index]) / remaining[index, index]
-    sizes = np.zeros(len(values))
-    sizes[deleted] = np.linalg.solve(
-        residual_weights[np.ix_(deleted, deleted)], residual_weights[deleted] @ values
-    )
-    responses = np.abs(design.T @ (solver @ (values - sizes)))
-    scales = np.hypot(
-        max(_measure_scale(scores[is_testable]), 1.0),
-        np.concatenate([x.spreads @ x.compute_responses(Lag(0.0)) for x in segments]),
-    )
-    thresholds = MIN_EXCURSION_SCORE * scales
+    selected, scores = _select_candidates(products, residuals, priorities)
+    sizes: FloatArray = np.zeros(len(products))
+    sizes[selected] = np.linalg.solve(products[np.ix_(selected, selected)], residuals[selected])
+    sizes = sizes.reshape(2, -1)
+    responses = np.abs(design.T @ (solver @ (values - sizes[0] - sizes[1].cumsum())))
+    spreads = np.concatenate([x.spreads @ x.compute_responses(Lag(0.0)) for x in segments])
+    thresholds = MIN_EXCURSION_SCORE * np.hypot(max(measure_scale(scores), 1.0), spreads)
     thresholds += MISFIT_FRACTION * maximum_filter1d(responses, MISFIT_READING_COUNT)
-    sizes *= target.summary.noise_unit * (np.abs(sizes) > thresholds)
-    return np.split(sizes, np.cumsum([len(x.values) for x in segments])[:-1])
+    rows = target.summary.noise_unit * np.vstack([sizes * (np.abs(sizes) > thresholds), thresholds])
+    return np.split(rows, np.cumsum([len(x.values) for x in segments])[:-1], axis=1)
+
+
+def _select_candidates(
+    products: FloatArray, residuals: FloatArray, priorities: FloatArray
+) -> tuple[list[int], FloatArray]:
+    """Add the candidate with the largest score to the model, until none is large. Return the others' too."""
+    selected: list[int] = []
+    while True:
+        is_testable = products.diagonal() > MIN_CANDIDATE_INFORMATION
+        scores = (
+            is_testable * np.abs(residuals) / np.sqrt(products.diagonal().clip(MIN_CANDIDATE_INFORMATION))
+        )
+        index = int((scores * priorities).argmax())
+        if scores[index] < MIN_CANDIDATE_SCORE or 2 * len(selected) >= MAX_EXCURSION_FRACTION * len(scores):
+            return selected, scores[is_testable]
+        selected.append(index)
+        gains = products[index] / products[index, index]
+        products, residuals = (
+            products - np.outer(gains, products[index]),
+            residuals - gains * residuals[index],
+        )

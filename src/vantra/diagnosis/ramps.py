@@ -13,7 +13,14 @@ import numpy as np
 from vantra.diagnosis.cases import Target, compute_harm
 from vantra.diagnosis.directions import Direction
 from vantra.diagnosis.recordings import Recording
-from vantra.diagnosis.regression import NOISE_UNIT_WEIGHT, RIDGE, Segment, build_segments, compute_weights
+from vantra.diagnosis.regression import (
+    NOISE_UNIT_WEIGHT,
+    RIDGE,
+    Estimates,
+    Segment,
+    build_segments,
+    compute_weights,
+)
 from vantra.diagnosis.slow_parts import thin_segment
 from vantra.experiment.lag import FloatArray, Lag
 
@@ -24,6 +31,8 @@ _UNSETTLED_FRACTIONS = np.array([1.5, 1e3])  # The last is a straight line.
 _PROBABILITIES = (0.3, 0.5, 0.2)
 MIN_PRIOR_NOISE_UNITS = 6.0  # The prior standard deviation of a slow part at the end of the hold cap.
 MIN_READING_COUNT = 8
+# Of the drift between holds, relative to that of one slope. The largest that fits about as well counts.
+_DRIFT_VARIANCES, MAX_DRIFT_DEVIANCE = np.array([0, 0.1, 0.3, 1, 3, 10, 1e3]), 1.0
 MIN_SLOPE_SCORE = 3.0  # Standard errors.
 # Of the hold cap. The short pulse before a sustained check lasts three such time constants.
 MAX_SETTLED_FRACTION = 1 / 20
@@ -66,14 +75,14 @@ def find_harmful_slopes(target: Target, recordings: Sequence[Recording], lag: La
 
 def _measure_final_slope(target: Target, recordings: Iterable[Recording], lag: Lag) -> Slope | None:
     """Return the slope in the second half of the last pushes of `recordings`, including any drift."""
-    parts = []
+    parts, settled = [], target._replace(summary=target.summary._replace(own_lag=Lag(0.0)))
     for segment in _build_segments(target, recordings, lag):
         start, end = segment.edges[-1] + lag.delay
         is_used = (segment.times > (start + end) / 2) & (segment.times < end)
         if is_used.sum() >= MIN_READING_COUNT:
             segment = segment._replace(times=segment.times[is_used], values=segment.values[is_used])
             shapes = segment.times[None]
-            parts.append(_fit_shapes(target, segment, Lag(0.0), shapes[:0], shapes, removes_trends=False))
+            parts.append(_fit_shapes(settled, segment, Lag(0.0), shapes[:0], shapes, removes_drift=False))
     return _combine_slopes(target, parts)
 
 
@@ -84,6 +93,36 @@ def measure_ramp(target: Target, recordings: Iterable[Recording], lag: Lag) -> S
         for x in _build_leading_segments(target, recordings, lag)
     ]
     return _combine_slopes(target, parts)
+
+
+def estimate_rates(target: Target, recordings: Iterable[Recording], lag: Lag) -> Estimates:
+    """Return `measure_ramp` for each push. A drift that the holds share is estimated from all of them."""
+    pushes, slopes = [], []
+    for recording in recordings:
+        for segment in _build_leading_segments(target, [recording], lag):
+            elapsed = segment.times - segment.edges[0, 0] - lag.delay
+            shapes = np.array([elapsed.clip(max=0), elapsed.clip(0)])
+            pushes.append(recording.pushes[0])
+            slopes += [_fit_pulse(target, segment, lag, shapes[[x]], shapes[[1 - x]]) for x in (0, 1)]
+    if not (levels := sorted(set(pushes))):
+        return Estimates([], np.zeros(0), np.zeros((0, 0)), lag)
+    scores, information = np.array(slopes)[:, :, 0].T
+    rates, assignment = scores / information, np.eye(len(levels))[[*map(levels.index, pushes)]]
+    design = np.column_stack([np.ones(len(rates)), np.kron(assignment, [[0], [1]])])
+    fits = []
+    for variance in _DRIFT_VARIANCES / np.median(information):
+        covariance = np.diag(1 / information) + variance * np.kron(np.eye(len(pushes)), np.ones((2, 2)))
+        weights = np.linalg.inv(covariance)
+        errors = np.linalg.inv(design.T @ weights @ design)
+        effects = errors @ design.T @ weights @ rates
+        squares = (rates - design @ effects) @ weights @ (rates - design @ effects)
+        deviance = squares + np.linalg.slogdet(covariance)[1] - np.linalg.slogdet(errors)[1]
+        # Holds that disagree, as they do once a tank is empty, widen the errors.
+        fits.append((deviance, effects, errors * max((squares + 1) / (len(rates) - len(effects) + 1), 1.0)))
+    max_deviance = min(x for x, _, _ in fits) + MAX_DRIFT_DEVIANCE
+    _, effects, errors = next(x for x in reversed(fits) if x[0] <= max_deviance)
+    unit = target.summary.noise_unit
+    return Estimates(levels, unit * effects[1:], unit**2 * errors[1:, 1:], lag)
 
 
 def compute_ramp_probability(target: Target, recordings: Iterable[Recording], lag: Lag) -> float:
@@ -120,12 +159,18 @@ def _build_leading_segments(target: Target, recordings: Iterable[Recording], lag
     ]
 
 
-def _fit_pulse(target: Target, segment: Segment, lag: Lag, shapes: FloatArray) -> _Evidence:
-    """The fast part is free. A `lag` that is too slow to settle is the short pulses' view of the ramp."""
+def _fit_pulse(
+    target: Target, segment: Segment, lag: Lag, shapes: FloatArray, drift: FloatArray | None = None
+) -> _Evidence:
+    """The fast part is free, and so is `drift`, which defaults to a straight line.
+
+    A `lag` that is too slow to settle is the short pulses' view of the ramp.
+    """
     if lag.time_constant > MAX_SETTLED_FRACTION * target.max_hold_seconds:
         lag = Lag(0.0, lag.delay)
     responses = np.vstack([segment.compute_responses(x) for x in {lag, Lag(0.0, lag.delay)}])
-    return _fit_shapes(target, segment, lag, responses, shapes, removes_trends=True)
+    nuisances = responses if drift is None else np.vstack([responses, drift])
+    return _fit_shapes(target, segment, lag, nuisances, shapes, removes_drift=drift is None)
 
 
 def _fit_shapes(
@@ -134,10 +179,10 @@ def _fit_shapes(
     lag: Lag,
     nuisances: FloatArray,
     shapes: FloatArray,
-    removes_trends: bool,
+    removes_drift: bool,
 ) -> _Evidence:
     """Fit each row of `shapes` with all rows of `nuisances`, under the most likely noise model."""
-    weights, log_determinants, count = compute_weights(target, segment, lag, removes_trends)
+    weights, log_determinants, count = compute_weights(target, segment, lag, removes_drift)
     rows, first = np.vstack([nuisances, shapes, segment.values]), len(nuisances)
     products = rows @ weights @ rows.T
     nuisance_information = products[:, :first, :first] + 1e-6 * np.eye(first)

@@ -156,11 +156,11 @@ def _list_nearby_lags(lag: Lag, target: Target) -> list[Lag]:
 
 
 def compute_weights(
-    target: Target, segment: Segment, lag: Lag, removes_trends: bool = True
+    target: Target, segment: Segment, lag: Lag, removes_drift: bool = True
 ) -> tuple[FloatArray, FloatArray, int]:
     """Return each noise model's precision matrix and log determinant, and the degrees of freedom.
 
-    The level is projected out, and with `removes_trends` a linear drift and the hold's first transient.
+    The level and the transient of the hold's start are projected out, and by default a linear drift.
     """
     own_seconds, trial, times = target.summary.own_lag.time_constant, target.trial_seconds, segment.times
     # A spread need not have the lag of the mean.
@@ -170,8 +170,8 @@ def compute_weights(
     if not 0.7 * own_seconds < lag.time_constant < 1.5 * own_seconds:
         time_constants.append(lag.time_constant)
     elapsed = times - times[0]
-    columns = [*(np.exp(-elapsed / x) for x in time_constants if x > trial / 12), elapsed][: len(times) - 2]
-    columns = columns if removes_trends else []
+    columns = [np.exp(-elapsed / x) for x in time_constants if x > trial / 12] + [elapsed] * removes_drift
+    columns = columns[: len(times) - 2]
     filters = [
         kalman.build_filter(
             times / trial,
