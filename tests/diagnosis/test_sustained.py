@@ -125,15 +125,19 @@ def test_side_that_no_probe_names_is_unmeasured():
     assert [(x.harmful_share, x.unmeasured_share) for x in harms] == [(1, 1), (0, 0), (1, 0), (1, 0)]
 
 
-def test_single_outlier_is_no_cause():
+@pytest.mark.parametrize(("position", "is_repeated"), [(-1.0, False), (-0.67, True)])
+def test_single_outlier_is_no_cause(position, is_repeated):
+    sizes = [12]
+
     def add_outlier(experiment, times, values):
         for pulse, push in zip(experiment.pulses, experiment.push_values, strict=True):
-            if push == {"b": -0.67}:
-                values[(pulse.start < times) & (times < pulse.end)] -= 12
+            if push == {"b": position} and sizes:
+                values[(pulse.start < times) & (times < pulse.end)] -= sizes.pop()
 
     diagnosis, _ = diagnose_response(lambda a, b: 8 * a, create_sender("ab"), edit_readings=add_outlier)
     a, b = diagnosis.channels[0].curves
-    assert min(point.effect for point in b.points) < -8
+    assert (min(point.effect for point in b.points) < -8) != is_repeated
+    assert diagnosis.limits[1].low == -1
     assert ([side.shape for side in b.sides], a.sides[1].shape) == (["none", "none"], "linear")
     assert a.sides[1].largest_effect == pytest.approx(8, abs=3 * a.sides[1].largest_effect_error)
 

@@ -13,6 +13,7 @@
 import itertools
 import math
 from collections.abc import Collection, Iterable, Mapping, Sequence
+from enum import Enum
 from typing import NamedTuple
 
 import numpy as np
@@ -67,12 +68,21 @@ SPREAD_QUANTILE = 0.9
 UNEXPLAINED_FRACTION = MIN_EXCESS_FRACTION / 2
 
 
+class Placement(Enum):
+    """The start and the end of a single sustained push, as fractions of its hold and within its margins."""
+
+    LONGEST = 0.0, 1.0  # It shows the latest response.
+    # The neutral phases measure the drift, so for a slow part one such hold is worth three of the longest.
+    CENTERED = 1 / 6, 3 / 4
+    LATE = 2 / 5, 1.0  # For a rate, which the readings after the push do not measure.
+
+
 class PushRequest(NamedTuple):
     pushes: list[Direction]  # The most useful first.
     lags: dict[Target, Lag]  # Of the targets that must record them.
     is_sustained: bool = False  # Only the last push is sustained. The others precede it if they fit.
     cap_fraction: float = 1.0  # Of the hold cap, for a sustained push.
-    has_long_reference: bool = False  # The sustained push starts only in the middle of its hold.
+    placement: Placement = Placement.LONGEST  # Of a sustained push.
 
 
 def split_by_lag(lags: Mapping[Target, Lag]) -> list[dict[Target, Lag]]:
@@ -154,6 +164,7 @@ class Assessment:
         for target in sorted(case.targets, key=lambda x: x.moment == "mean"):
             self._fit_curves(target)
         self.curves = {x: self.curves[x] for x in case.targets if x in self.curves}
+        self._short_curves = dict(self.curves)
         self.measured_targets = targets = list(self.curves)
         self.max_levels = {side: self._find_max_level(side) for side in case.sides}
         allowances = {
@@ -205,7 +216,11 @@ class Assessment:
         return tuple(sorted({token for recording in self._recordings for token in recording.tokens}))
 
     def count_pulses(self, target: Target, push: Direction) -> int:
-        return sum(recording.get_measured_pushes().count(push) for recording in self._list_recordings(target))
+        """Return the number behind the curve's point at `push`, which is on one side."""
+        (side,), recordings = split_sides(push), self._list_recordings(target)
+        if self.curves[target][side].points is self._short_curves[target][side].points:
+            recordings = self._select_recordings(target, False)
+        return sum(recording.get_measured_pushes().count(push) for recording in recordings)
 
     def _fit_curves(self, target: Target) -> None:
         """The spread of the same channel must be fitted before its mean."""
@@ -306,10 +321,10 @@ class Assessment:
             self._add_request(group, missing)
 
     def _list_isolated_pushes(self, target: Target) -> list[Direction]:
-        """Return those whose large harm a further push lacks. One pulse cannot tell a peak from a spike."""
+        """Return those whose large effect a further push lacks. One pulse cannot tell a peak from a spike."""
         pushes = []
         for side, curve in self.curves[target].items() if target.moment == "mean" else ():
-            levels, sizes = curve.points.levels, compute_harm(target.goal, curve.points.effects)
+            levels, sizes = curve.points.levels, np.abs(curve.points.effects)
             min_size = MIN_EXCURSION_SCORE * target.summary.noise_unit / target.tolerance
             pushes += [
                 scale_direction(side, int(level))
@@ -459,9 +474,10 @@ class Assessment:
             )
             for pushes in test.requests if target.receiver not in self._abandoned else ():
                 groups.setdefault(pushes, {})[target] = lag
-        self.requests += [
-            PushRequest(list(pushes), lags, is_sustained=True) for pushes, lags in groups.items()
-        ]
+        for pushes, lags in groups.items():
+            is_centered = all(self.sustained_tests[x].needs_precision(pushes) for x in lags)
+            placement = Placement.CENTERED if is_centered else Placement.LONGEST
+            self.requests.append(PushRequest(list(pushes), lags, is_sustained=True, placement=placement))
 
     def _check_raw_readings(self) -> None:
         groups: dict[tuple[Direction, ...], dict[Target, Lag]] = {}
@@ -479,7 +495,7 @@ class Assessment:
             self.curves[target] = result.curves
             self._lower_levels(result.levels, target)
         self.requests += [
-            PushRequest(list(pushes), lags, is_sustained=True, has_long_reference=len(pushes) == 1)
+            PushRequest(list(pushes), lags, is_sustained=True, placement=Placement.LATE)
             for pushes, lags in groups.items()
         ]
 

@@ -147,6 +147,7 @@ class SustainedTest:
         self._short_recordings = [x for x in recordings if not x.is_sustained]
         self._counts: dict[Direction, int] = {}  # How many recordings of each sustained push are in use.
         self._fits = fits
+        self._refining_pushes: set[Direction] = set()  # Points on the curve of a slow part.
         self._rng = np.random.default_rng(0)
         if target.horizon_seconds:  # A level does not settle, so `raw_check.py` sustains its pushes.
             return
@@ -154,6 +155,10 @@ class SustainedTest:
             orthants = [sum(split_sides(corner), ()) for corner in strong_pushes]
             is_slow = bool(self._holds) and self._confirm_slow_part(self._holds)
             self.has_passed = self._verify_limits(orthants, is_slow)
+
+    def needs_precision(self, pushes: tuple[Direction, ...]) -> bool:
+        """Return whether the requested hold only refines an estimate, so that it need not be the longest."""
+        return pushes[-1] in self._refining_pushes or any(x.pushes == [*pushes] for x in self._recordings)
 
     def _verify_limits(self, orthants: list[Direction], is_slow: bool) -> bool:
         """Run steps 3 to 7, and return whether the last check has passed."""
@@ -201,6 +206,7 @@ class SustainedTest:
             pushes = [push for limit in limits for _, push in limit.rank_pushes([self._target], 1)]
             if not (pushes := [x for x in pushes if x not in self._counts]) or count == MAX_REFINEMENT_COUNT:
                 break
+            self._refining_pushes.update(pushes)
             estimates = self._measure_pushes([(push,) for push in pushes])
         self._lower_levels({limit.direction: limit.level for limit in limits})
 

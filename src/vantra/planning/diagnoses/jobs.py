@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from vantra.diagnosis.assessment import PushRequest
+from vantra.diagnosis.assessment import Placement, PushRequest
 from vantra.diagnosis.cases import Target
 from vantra.diagnosis.directions import Direction, split_sides
 from vantra.experiment.lag import Lag
@@ -26,7 +26,6 @@ SHORT_PULSE_FRACTION = 1 / 7
 SHORT_GAP_FRACTION = 1 / 24
 SUSTAINED_LEAD_FRACTION = 1 / 24
 SUSTAINED_TAIL_FRACTION = 1 / 10
-LONG_REFERENCE_FRACTION = 2 / 5  # In place of the lead. It measures the drift about as well as the push.
 # A sustained push waits while a budget or a blackout leaves less than this fraction of its loops' cap. It is
 # also the most by which a further loop may shorten it.
 MIN_CAP_FRACTION = 0.75
@@ -94,9 +93,10 @@ def size_job(
         cap = min(map(get_cap, loops))
         cap = min(cap, max(round(request.cap_fraction * cap), 2 * (timing.lead + timing.width + timing.tail)))
         cells = _place_sustained_pulses(timing, cap, min(len(request.pushes), pulse_limit) > 1)
-        if request.has_long_reference:
-            ((start, end),) = cells
-            cells = [[max(start, min(round(LONG_REFERENCE_FRACTION * cap), end - timing.width)), end]]
+        if len(request.pushes) == 1:
+            ((start, end),), (first, last) = cells, (round(x * cap) for x in request.placement.value)
+            if min(end, last) - max(start, first) >= timing.width:
+                cells = [[max(start, first), min(end, last)]]
         return Job(sender, targets, loops, cap, request.pushes[-len(cells) :], cells, is_sustained=True)
 
     phases = np.tile([timing.gap, timing.width], min(len(request.pushes), pulse_limit))
@@ -126,7 +126,9 @@ def _compute_timing(
     fleet: FleetArrays, sender: str, target: Target, request: PushRequest, cap: int
 ) -> Timing:
     index, lag, own_lag = fleet.loop_indexes[sender], request.lags[target], target.summary.own_lag
-    if request.has_long_reference:  # Its analysis does not need the response to settle after the push.
+    if (
+        request.placement is Placement.LATE
+    ):  # Its analysis does not need the response to settle after the push.
         lag = Lag(0.0, lag.delay)
     trial = math.ceil(target.trial_seconds / fleet.cell_seconds - 1e-9)
     phase = int(compute_phase_cells(fleet, np.array(index), np.array(trial)))
