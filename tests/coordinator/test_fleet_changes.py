@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.coordinator.sweep_harness import DAY, HOUR, SweepHarness, build_fleet, build_loop
+from vantra.coordinator.sweeps.opening import ReceiverUpdater
 from vantra.fleet.model import Channel, Parameter
 from vantra.protocol.diagnoses import DiagnosisRequest
 from vantra.protocol.fleets import MAX_RESTART_COUNT, PendingReason
@@ -15,6 +16,7 @@ from vantra.protocol.sweeps import ConflictError, PairScope, SweepState
 from vantra.protocol.verdicts import UndecidedReason
 from vantra.protocol.views import PairStatus
 from vantra.simulation.virtual.runner import start_diagnosis
+from vantra.store.sweeps import CONTROL_KEY
 
 
 def guard_loop(loop, limit):
@@ -251,3 +253,29 @@ def test_diagnosis_goes_on_while_loops_join_and_leave():
             {},
             {},
         )
+
+
+@pytest.mark.parametrize("restarts_leader", [False, True])
+def test_all_nodes_open_a_sweep_while_the_fleet_changes(monkeypatch, restarts_leader):
+    a, b, c, d = map(build_loop, "abcd")
+    harness = SweepHarness([a, b, c, d], node_count=2)
+    open_shards, opened_loop_ids = ReceiverUpdater.open_unclaimed_shards, []
+
+    async def open_shards_slowly(updater, topology, sweep):
+        is_leader = updater.compares[0].key != CONTROL_KEY
+        await asyncio.sleep(200 if is_leader else 100)
+        await open_shards(updater, topology, sweep)
+        opened_loop_ids.append((is_leader, topology.loop_ids))
+
+    monkeypatch.setattr(ReceiverUpdater, "open_unclaimed_shards", open_shards_slowly)
+
+    @harness.run_script
+    async def run_test():
+        sweep = await harness.start_sweep()
+        await asyncio.sleep(10)
+        assert not (await apply_loops(harness, [set_range(a, 0.5, 2.0), b, c])).is_pending
+        if restarts_leader:
+            await harness.restart_coordinators(10)
+        await harness.finish_sweep(sweep)
+        assert sorted(opened_loop_ids) == [(is_leader, list("abcd")) for is_leader in (False, False, True)]
+        await harness.assert_complete_map()

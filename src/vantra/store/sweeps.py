@@ -88,6 +88,12 @@ class SweepControl(msgspec.Struct, frozen=True):
     def active_sweep(self) -> Sweep | None:
         return self.sweep if self.sweep and not self.sweep.state.is_finished else None
 
+    @property
+    def opening_sweep(self) -> Sweep | None:
+        """The full sweep whose pairs have yet to be opened."""
+        sweep = self.active_sweep
+        return sweep if sweep and not self.is_opened and sweep.state is not SweepState.CANCELLING else None
+
 
 class Absence(msgspec.Struct, frozen=True):
     """A sweep went on without a loop, so some pairs must be measured when it returns."""

@@ -214,7 +214,7 @@ class SweepDriver:
         control = replace(control, scheduled_after=max(clock.get_time(), (start or 0.0) + DAY_SECONDS))
         if context.fleet.version:
             now = clock.get_time()
-            control = build_started_control(control, context.fleet, now, SCHEDULE_ACTOR)
+            control = build_started_control(control, self._cluster.fleets.current, now, SCHEDULE_ACTOR)
             control = record_scheduled_start(control, now, context.unix_offset)
         require_commit(await self._cluster.sweeps.repository.save_control(control, context.compares))
 

@@ -14,7 +14,7 @@ from vantra.coordinator.fleet_registry import FleetRegistry
 from vantra.coordinator.tasks import RunBlocking, run_inline
 from vantra.detection.receiver import open_pairs, summarize_demand
 from vantra.fleet.topology import Topology
-from vantra.protocol.sweeps import Sweep, SweepState
+from vantra.protocol.sweeps import Sweep
 from vantra.protocol.verdicts import ReceiverState
 from vantra.store.batching import BATCH_SIZE, BatchingStore
 from vantra.store.interface import Compare, StoreError, StoreUnavailableError
@@ -119,18 +119,17 @@ async def share_sweep_opening(receivers: ReceiverRepository, fleets: FleetRegist
 
     async def open_shards() -> None:
         try:
-            control, control_guard = await SweepRepository(store).load_control()
-            if (
-                (sweep := control.sweep)
-                and not control.is_opened
-                and sweep.state is not SweepState.CANCELLING
-            ):
-                head, head_guard = await fleets.repository.load_head()
-                if head.reconciled_version == head.version:
-                    topology = (await fleets.resolve_head(head, head_guard)).topology
-                    await ReceiverUpdater(receivers, [control_guard, head_guard]).open_unclaimed_shards(
-                        topology, sweep
-                    )
+            while True:
+                control, control_guard = await SweepRepository(store).load_control()
+                if not (sweep := control.opening_sweep):
+                    return
+                head, _ = await fleets.repository.load_head()
+                # The leader then reconciles no further version until the control record changes.
+                if head.reconciled_version >= sweep.fleet_version and not head.reconciling_version:
+                    break
+                await asyncio.sleep(RETRY_SECONDS)
+            topology = (await fleets.load_version(head.reconciled_version)).topology
+            await ReceiverUpdater(receivers, [control_guard]).open_unclaimed_shards(topology, sweep)
         except* StoreError:
             pass  # The leader opens the rest.
 

@@ -199,13 +199,13 @@ class SweepService:
             control, guard = await self.repository.load_control()
             if (active := control.active_sweep) and not active.is_for_returned_loops:
                 _require_no_sweep(active)
+            now = self._clock.get_time()  # The sweep covers every loop that has joined by then.
             fleet = await self._fleets.load_current()
             if not fleet.version:
                 raise ConflictError("the cluster has no fleet: run 'vantra fleet apply' first")
             if deadline_seconds is not None:
                 _validate_deadline(fleet.topology, deadline_seconds)
             limits = await self._run_blocking(convert_plan, fleet.topology, plan) if plan else None
-            now = self._clock.get_time()
             validate_measurement_hours(control.policy, measurement_hours, self._clock.get_time())
             if active:
                 progress, _ = await self.repository.load_progress()

@@ -1,7 +1,7 @@
 """Brings the receivers' states up to the fleet in force, while rounds run, and deletes unused versions."""
 
 import asyncio
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Sequence
 
 from msgspec.structs import replace
 
@@ -49,7 +49,11 @@ class FleetReconciler:
             fleets.remove_listener(has_changed.set)
 
     async def reconcile_receivers(self, context: SweepContext) -> None:
-        """Advance `context.fleet` to the version in force. An interrupted call's version comes first."""
+        """Advance `context.fleet` to the version in force. An interrupted call's version comes first.
+
+        All nodes open a sweep with the first reconciled version that is at least that of its start. Later
+        versions wait until the sweep is open.
+        """
         fleets = self._cluster.fleets
         head, guard = await fleets.repository.load_head()
         newest, fleet = (
@@ -59,7 +63,8 @@ class FleetReconciler:
         self._set_fleet(context, fleet)
         if head.reconciling_version:
             await self._advance_receivers(context, await fleets.load_version(head.reconciling_version))
-        if context.fleet.version < newest.version:
+        sweep = context.control.opening_sweep
+        if context.fleet.version < (sweep.fleet_version if sweep else newest.version):
             await self._advance_receivers(context, newest)
         loop_count = len(newest.topology.loops)
         if head.delta_bytes > max(MIN_SNAPSHOT_DELTA_BYTES, SNAPSHOT_DELTA_BYTES_PER_LOOP * loop_count):
@@ -76,11 +81,14 @@ class FleetReconciler:
         )
         async with self._receivers.fleet_lock.acquire_exclusively():
             if pairs.receiver_ids:
-                await self._update_head(lambda head: replace(head, reconciling_version=fleet.version))
+                await self._update_head(
+                    lambda head: replace(head, reconciling_version=fleet.version), context.compares
+                )
                 await self._receivers.reconcile_fleet(pairs, sweep)
                 await cluster.amplitudes.delete_outdated_amplitudes(cluster.fleets.topology, context.compares)
             await self._update_head(
-                lambda head: replace(head, reconciled_version=fleet.version, reconciling_version=0)
+                lambda head: replace(head, reconciled_version=fleet.version, reconciling_version=0),
+                context.compares,
             )
             self._set_fleet(context, fleet)
 
@@ -111,9 +119,11 @@ class FleetReconciler:
         await self._update_head(lambda head: replace(head, stored_versions=retained))
         await cluster.fleets.repository.delete_unused_versions(retained, base_version, self._fence)
 
-    async def _update_head(self, transform: Callable[[FleetHead], FleetHead]) -> None:
+    async def _update_head(
+        self, transform: Callable[[FleetHead], FleetHead], compares: Sequence[Compare] = ()
+    ) -> None:
         repository = self._cluster.fleets.repository
         async with self._rounds.write_lock:
             head, guard = await repository.load_head()
             if transform(head) != head:
-                require_commit(await repository.save_head(transform(head), [self._fence, guard]))
+                require_commit(await repository.save_head(transform(head), [self._fence, guard, *compares]))
