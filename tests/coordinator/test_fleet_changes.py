@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.coordinator.sweep_harness import DAY, HOUR, SweepHarness, build_fleet, build_loop
+from vantra.coordinator.sweeps import receiver_changes
 from vantra.coordinator.sweeps.opening import ReceiverUpdater
 from vantra.fleet.model import Channel, Parameter
 from vantra.protocol.diagnoses import DiagnosisRequest
@@ -279,3 +280,33 @@ def test_all_nodes_open_a_sweep_while_the_fleet_changes(monkeypatch, restarts_le
         await harness.finish_sweep(sweep)
         assert sorted(opened_loop_ids) == [(is_leader, list("abcd")) for is_leader in (False, False, True)]
         await harness.assert_complete_map()
+
+
+def test_all_nodes_reconcile_and_a_delayed_request_changes_nothing(monkeypatch):
+    loops = [build_loop(x) for x in "abcdef"]
+    monkeypatch.setattr(receiver_changes, "MIN_SHARED_COUNT", 1)
+    monkeypatch.setattr(receiver_changes, "BATCH_SIZE", 1)
+    monkeypatch.setattr(receiver_changes, "REQUESTS_PER_NODE", 1)
+    handle_request, requests = receiver_changes.ReceiverChanges._handle_request, []
+
+    async def fail_first_request(changes, request):
+        requests.append((changes, request))
+        return len(requests) > 1 and await handle_request(changes, request)
+
+    monkeypatch.setattr(receiver_changes.ReceiverChanges, "_handle_request", fail_first_request)
+    harness = SweepHarness(loops, node_count=3)
+
+    @harness.run_script
+    async def run_test():
+        sweep = await harness.start_sweep()
+        await harness.wait_for_push("a")
+        await apply_loops(harness, [set_range(loops[0], 0.5, 2.0), *loops[1:-1]])
+        await harness.finish_sweep(sweep)
+        await harness.assert_complete_map()
+        assert len({changes for changes, _ in requests}) == 3
+        states = await harness.call_service("receivers.load_map_states", list("abcdef"))
+        assert not any("f" in (x.sender, x.receiver) for state in states for x in state.verdicts)
+        for changes, request in requests:
+            delayed = replace(request, compares=[])  # As if the leader and the sweep were still the same.
+            assert not await harness.retry_request(lambda _, x=changes, y=delayed: handle_request(x, y))
+        assert await harness.call_service("receivers.load_map_states", list("abcdef")) == states

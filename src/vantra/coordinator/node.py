@@ -54,6 +54,7 @@ from vantra.coordinator.sweeps.driver import SweepDriver
 from vantra.coordinator.sweeps.opening import share_sweep_opening
 from vantra.coordinator.sweeps.operations import SweepService
 from vantra.coordinator.sweeps.policy_updates import PolicyUpdates
+from vantra.coordinator.sweeps.receiver_changes import ReceiverChanges
 from vantra.coordinator.tasks import RequestTasks, RunBlocking, run_inline, supervise_job
 from vantra.coordinator.timing import CoordinatorTiming
 from vantra.protocol.messages import CoordinatorMessage
@@ -126,6 +127,7 @@ class Coordinator:
             store, self.fleets, peers, self._members, self._replicas, item_store, run_blocking, timing
         )
         self.receivers = ReceiverRepository(store, self._replicas)
+        self.receiver_changes = ReceiverChanges(peers, self.receivers, self.fleets, run_blocking)
         self.policy_updates = PolicyUpdates(peers, self.receivers, self.fleets, run_blocking)
         self.history = HistoryRepository(store)
         self.amplitudes = Amplitudes(guardrail_store, self.audit, service_clock)

@@ -18,6 +18,7 @@ from vantra.coordinator.safety.quarantines import Quarantines
 from vantra.coordinator.safety.stops import Stops
 from vantra.coordinator.sweeps.operations import SweepService
 from vantra.coordinator.sweeps.policy_updates import PolicyUpdates
+from vantra.coordinator.sweeps.receiver_changes import ReceiverChanges
 from vantra.coordinator.sweeps.work import SenderWork
 from vantra.coordinator.tasks import Observable, RunBlocking
 from vantra.planning.sweep_calendar import SweepCalendar
@@ -40,6 +41,7 @@ class ClusterState(Protocol):
     policy_updates: PolicyUpdates
     presence: Presence
     quarantines: Quarantines
+    receiver_changes: ReceiverChanges
     receivers: ReceiverRepository
     rounds: RoundFeed
     run_blocking: RunBlocking

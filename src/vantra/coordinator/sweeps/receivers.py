@@ -10,15 +10,12 @@ from msgspec.structs import replace
 
 from vantra.coordinator.sweeps.context import ClusterState
 from vantra.coordinator.sweeps.opening import ReceiverUpdater
+from vantra.coordinator.sweeps.receiver_changes import reconcile_receiver
 from vantra.coordinator.sweeps.shared_lock import SharedLock
 from vantra.detection.receiver import abandon_pairs, apply_lag_policies, open_pairs, resume_pairs
 from vantra.detection.reconfiguration import (
     apply_hold_cap,
-    discard_channels,
-    reindex_responses,
-    restart_pairs,
 )
-from vantra.fleet.difference import list_unchanged_channels
 from vantra.fleet.topology import Topology
 from vantra.planning.rounds.policies import LagTotals, update_policies
 from vantra.planning.sweeps.changed_pairs import ChangedPairs
@@ -206,34 +203,14 @@ class SweepReceivers:
             ),
         )
 
-    async def reconcile_fleet(self, pairs: ChangedPairs, sweep: Sweep | None) -> None:
-        """Remove the pairs that the new fleet lacks, and restart its changed ones. Needs `fleet_lock`."""
-        old, new = pairs.old, pairs.new
+    async def reconcile_fleet(self, pairs: ChangedPairs, new_version: int, compares: list[Compare]) -> None:
+        """Needs `fleet_lock`. The other nodes save their share only while `compares` are true."""
+        new = pairs.new
 
         def inherit_as_receiver(receiver: str, state: ReceiverState | None) -> ReceiverState | None:
             state = state or ReceiverState(receiver, 0, 0, -1, (), (), {}, b"")
             state = inherit_couplings(new, state, inherited[receiver], pairs.successors, pairs.join_times)
-            return reconcile_receiver(receiver, state)
-
-        def reconcile_receiver(receiver: str, state: ReceiverState | None) -> ReceiverState | None:
-            if state is None:
-                return None
-            if receiver not in new.loops:
-                # This tombstone keeps versions increasing if the loop joins again.
-                return ReceiverState(receiver, 0, state.version + 1, state.last_round_id, (), (), {}, b"")
-            restarted = pairs.list_restarted_senders(receiver)
-            if receiver in pairs.changed_receivers:
-                state = discard_channels(state, list_unchanged_channels(old, new, receiver))
-            if state.evidence and not pairs.changed_senders.isdisjoint(restarted):
-                state = reindex_responses(old, new, state, pairs.changed_senders & restarted)
-            is_active = sweep and state.sweep_id == sweep.id
-            opened = pairs.select_opened_senders(state, restarted) if is_active else set()
-            state = inherit_couplings(new, state, state.verdicts, pairs.successors, pairs.join_times)
-            started_at = sweep.started_at if sweep and is_active else 0.0
-            state = restart_pairs(new, receiver, state, state.sweep_id, restarted, opened, started_at)
-            if is_active and (senders := pairs.select_exhausted_senders(receiver, state.open_senders)):
-                return abandon_pairs(new, state, dict.fromkeys(senders, UndecidedReason.FLEET_CHANGED))
-            return state
+            return reconcile_receiver(pairs, receiver, state)
 
         # A successor is saved before its predecessor's verdicts are deleted.
         inherited: dict[str, list[Verdict]] = defaultdict(list)
@@ -244,8 +221,10 @@ class SweepReceivers:
             ):
                 inherited[pairs.successors[state.receiver]] += (x for x in state.verdicts if x.coupled)
         await self._updater.update_receivers(new, list(inherited), inherit_as_receiver)
-        remaining_ids = [x for x in pairs.receiver_ids if x not in inherited]
-        await self._updater.update_receivers(new, remaining_ids, reconcile_receiver)
+        remaining_ids = await self._cluster.receiver_changes.share_receivers(
+            pairs, new_version, [x for x in pairs.receiver_ids if x not in inherited], compares
+        )
+        await self._updater.update_receivers(new, remaining_ids, partial(reconcile_receiver, pairs))
         await self._wait_for_barrier()
 
     async def update_receivers(

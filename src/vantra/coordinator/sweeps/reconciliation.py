@@ -9,7 +9,6 @@ from vantra.coordinator.fleet_registry import FleetVersion
 from vantra.coordinator.sweeps.context import ClusterState, SweepContext
 from vantra.coordinator.sweeps.receivers import SweepReceivers
 from vantra.coordinator.sweeps.rounds import SweepRounds
-from vantra.planning.sweeps.changed_pairs import ChangedPairs
 from vantra.store.fleets import FLEET_CODEC, FleetHead
 from vantra.store.interface import Compare
 from vantra.store.sweeps import require_commit
@@ -76,15 +75,13 @@ class FleetReconciler:
         # A sweep that is not yet opened must find its receivers in an earlier sweep.
         sweep = control.active_sweep if control.is_opened else None
         sweep = None if sweep and sweep.diagnosis else sweep  # A diagnosis opens no pair.
-        pairs = await cluster.run_blocking(
-            ChangedPairs, old.version, old.topology, old.record, fleet.topology, fleet.record, sweep
-        )
+        pairs = await cluster.receiver_changes.load_pairs(old.version, fleet.version, sweep)
         async with self._receivers.fleet_lock.acquire_exclusively():
             if pairs.receiver_ids:
                 await self._update_head(
                     lambda head: replace(head, reconciling_version=fleet.version), context.compares
                 )
-                await self._receivers.reconcile_fleet(pairs, sweep)
+                await self._receivers.reconcile_fleet(pairs, fleet.version, context.compares)
                 await cluster.amplitudes.delete_outdated_amplitudes(cluster.fleets.topology, context.compares)
             await self._update_head(
                 lambda head: replace(head, reconciled_version=fleet.version, reconciling_version=0),

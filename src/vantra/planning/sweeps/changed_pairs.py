@@ -57,7 +57,7 @@ class ChangedPairs:
         history: ChangeHistory,
         sweep: Sweep | None,
     ) -> None:
-        self.old, self.new = old, new
+        self.old_version, self.old, self.new, self.sweep = old_version, old, new, sweep
         # These two have only loops of both fleets.
         self.changed_senders = _list_changed_ids(
             old_history.sender_change_times, history.sender_change_times, old
