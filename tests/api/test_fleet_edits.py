@@ -9,6 +9,7 @@ import pytest
 from tests.api.sample_map import EFFECTS, FLEET, archive_map, build_loop, save_verdicts
 from tests.api.test_commands import run_command  # noqa: F401
 from vantra.api.errors import ApiError
+from vantra.coordinator.sweeps.receivers import SweepReceivers
 
 
 def set_high(loop, high):
@@ -137,3 +138,11 @@ async def test_history_and_search_follow_a_replaced_loop(server):
     (entry,) = (await server.operator.get("/v1/history", sender="a-2", receiver="b"))["items"]
     assert (entry["pair"]["sender"], entry["pair"]["status"]) == ("a", "coupled")
     assert [x["id"] for x in (await server.operator.get("/v1/search", query="app=cool"))["loops"]] == ["a-2"]
+
+
+async def test_removed_loop_leaves_the_map_before_its_reconciliation(server, monkeypatch):
+    monkeypatch.setattr(SweepReceivers, "reconcile_fleet", lambda *_: asyncio.Event().wait())
+    await server.operator.patch("/v1/fleet", {"removed_loops": ["c"], "expected_versions": {"c": 1}})
+    export = b"".join([chunk async for chunk in server.operator.stream_body("/v1/export")])
+    for rows in (map(json.loads, export.splitlines()), (await server.operator.get("/v1/verdicts"))["items"]):
+        assert {(row["sender"], row["receiver"]) for row in rows} == {("a", "b"), ("b", "a")}

@@ -25,7 +25,9 @@ logger = logging.getLogger(__name__)
 NICENESS = 5
 POOL_SIZE = 4
 
-_record: FleetRecord  # Set in a child, so that it is sent only once.
+# These are set in a child, so that they are sent only once.
+_record: FleetRecord
+_loop_ids: set[str]
 
 
 class EncoderPool:
@@ -34,6 +36,7 @@ class EncoderPool:
     def __init__(self, export_format: str, record: FleetRecord) -> None:
         # A row needs only its times.
         self._record = replace(record, fleet=Fleet((), ()), unit_changes={}, probe_changes={})
+        self._loop_ids = {loop.id for loop in record.fleet.loops}
         self._export_format = export_format
         self._executor: ProcessPoolExecutor | None = None
         self._has_failed = False
@@ -44,7 +47,10 @@ class EncoderPool:
             return None
         try:
             self._executor = self._executor or ProcessPoolExecutor(
-                POOL_SIZE, multiprocessing.get_context("spawn"), _initialize_child, (self._record,)
+                POOL_SIZE,
+                multiprocessing.get_context("spawn"),
+                _initialize_child,
+                (self._record, self._loop_ids),
             )
             return await asyncio.wrap_future(
                 self._executor.submit(_encode_states, self._export_format, values)
@@ -59,9 +65,9 @@ class EncoderPool:
             self._executor.shutdown(wait=False, cancel_futures=True)
 
 
-def _initialize_child(record: FleetRecord) -> None:
-    global _record
-    _record = record
+def _initialize_child(record: FleetRecord, loop_ids: set[str]) -> None:
+    global _record, _loop_ids
+    _record, _loop_ids = record, loop_ids
     bind_to_parent()
     gc.freeze()
     os.nice(NICENESS)
@@ -69,4 +75,4 @@ def _initialize_child(record: FleetRecord) -> None:
 
 def _encode_states(export_format: str, values: list[tuple[bytes, VerdictParts]]) -> bytes:
     encode_rows, states = ROW_ENCODERS[export_format], starmap(decode_inline_state, values)
-    return b"".join([encode_rows(_record.build_rows(state.verdicts)) for state in states])
+    return b"".join([encode_rows(_record.build_rows(state.verdicts, _loop_ids)) for state in states])

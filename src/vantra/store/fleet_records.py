@@ -1,7 +1,7 @@
 """A fleet version with the history of its loops, and the deltas that lead from one version to the next."""
 
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Container, Iterable, Sequence
 
 import msgspec
 from msgspec.structs import replace
@@ -65,8 +65,13 @@ class FleetRecord(msgspec.Struct, frozen=True):
         """Return whether the verdict was measured under another configuration of one of its loops."""
         return verdict.decided_at <= self.get_change_time(verdict.sender, verdict.receiver)
 
-    def build_rows(self, verdicts: Iterable[Verdict]) -> list[VerdictRow]:
-        return [build_verdict_row(verdict, self.is_verdict_outdated(verdict)) for verdict in verdicts]
+    def build_rows(self, verdicts: Iterable[Verdict], loop_ids: Container[str]) -> list[VerdictRow]:
+        """`loop_ids` are the fleet's. A removed loop's verdicts are stored until their reconciliation."""
+        return [
+            build_verdict_row(x, self.is_verdict_outdated(x))
+            for x in verdicts
+            if x.sender in loop_ids and x.receiver in loop_ids
+        ]
 
     def is_sender_outdated(self, verdict: Verdict) -> bool:
         """Return whether the verdict's probes may stand for other pushes than the sender's current ones."""

@@ -81,7 +81,8 @@ async def encode_live_map(
         parts = []
         for entry in entries:
             state = await snapshot.receivers.resolve_state(entry, snapshot.revision)
-            parts.append(ROW_ENCODERS[export_format](snapshot.fleet.record.build_rows(state.verdicts)))
+            rows = snapshot.fleet.record.build_rows(state.verdicts, snapshot.fleet.topology.loops)
+            parts.append(ROW_ENCODERS[export_format](rows))
             if len(parts) % _STATES_PER_YIELD == 0:
                 await asyncio.sleep(0)
         return b"".join(parts)

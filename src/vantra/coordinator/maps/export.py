@@ -66,7 +66,7 @@ class MapExporter:
         batch: list[VerdictRow] = []
         async with aclosing(self._iterate_verdicts(snapshot, coupled_only)) as rows:
             async for verdicts in rows:
-                batch += snapshot.fleet.record.build_rows(verdicts)
+                batch += snapshot.fleet.record.build_rows(verdicts, snapshot.fleet.topology.loops)
                 if len(batch) >= ROWS_PER_BATCH:
                     yield batch
                     batch = []

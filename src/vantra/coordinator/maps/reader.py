@@ -240,7 +240,7 @@ class MapReader:
             for state in await snapshot.receivers.load_map_states(batch, revision=snapshot.revision):
                 verdicts = sorted(state.verdicts, key=_get_pair_position)
                 items += snapshot.fleet.record.build_rows(
-                    x for x in verdicts if _get_pair_position(x) > after
+                    (x for x in verdicts if _get_pair_position(x) > after), snapshot.fleet.topology.loops
                 )
             index, batch_size = index + batch_size, min(2 * batch_size, STATES_PER_READ)
         return build_page(items, start, limit, None, snapshot.revision, _get_pair_position)

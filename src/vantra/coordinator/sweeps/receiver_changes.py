@@ -117,18 +117,16 @@ class ReceiverChanges:
         return [x for x in receiver_ids if x not in saved_ids]
 
     async def _handle_request(self, request: _ReconciliationRequest) -> bool:
-        key = replace(request, receiver_ids=[])
-        async with self._lock:
-            if not self._last_pairs or self._last_pairs[0] != key:
-                pairs = await self.load_pairs(request.old_version, request.new_version, request.sweep)
-                self._last_pairs = key, pairs
-            pairs = self._last_pairs[1]
+        """A worker serves one request at a time, because more threads would starve its event loop."""
         updater = ReceiverUpdater(self._receivers, [request.guard, *request.compares], self._run_blocking)
-        is_saved = False
+        key, is_saved = replace(request, receiver_ids=[]), False
         try:
-            await updater.update_receivers(
-                pairs.new, request.receiver_ids, partial(reconcile_receiver, pairs)
-            )
+            async with self._lock:
+                if not self._last_pairs or self._last_pairs[0] != key:
+                    self._last_pairs = key, await self.load_pairs(key.old_version, key.new_version, key.sweep)
+                pairs = self._last_pairs[1]
+                transform = partial(reconcile_receiver, pairs)
+                await updater.update_receivers(pairs.new, request.receiver_ids, transform)
             is_saved = True
         except* StoreError:
             pass  # The leader reconciles the rest.

@@ -46,7 +46,8 @@ class ChangeChecker:
         for start, end in self._promises.timeline.pushes[row.loop]:
             if deadline < min(end, end_time) and start < end_time:
                 writes = (w for w in self._history.writes if w.loop == row.loop and start <= w.time < end)
-                if not all(_is_allowed(loop, write.actuation) for write in writes):
+                # A write without a token is the tuner's own, as from a duplicate process.
+                if not all(_is_allowed(loop, w.actuation) for w in writes if w.actuation.token):
                     yield Violation("late_restriction", f"{row} and a push at {(start, end)}")
                     return
 

@@ -218,9 +218,13 @@ class Deployment:
                 or not absent_ids & self.loops.keys() <= self.scenario.plant.unavailable_loops.keys()
             )
 
-        while self.event_loop.now < deadline and await self.retry_request(has_pending_retest):
+        is_pending = True
+        while is_pending:
+            is_pending = await self.retry_request(has_pending_retest)
             await asyncio.sleep(POLL_SECONDS)
-        await asyncio.sleep(POLL_SECONDS)
+            # A batch of new loops may have started meanwhile.
+            is_pending = is_pending or await self.retry_request(has_pending_retest)
+            is_pending &= self.event_loop.now < deadline
 
     async def take_snapshot(self) -> StoreSnapshot:
         page = await self.store.data.get_range("")
