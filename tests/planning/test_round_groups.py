@@ -91,3 +91,16 @@ def test_late_washout_waits_only_for_a_train_that_would_not_fit_after_it(washout
     requests = requests._replace(washout_cells=np.array([0, washout_cells]))
     due_requests = select_due_requests(FLEET, build_demand(remaining_fraction=0.1), requests)
     assert due_requests.cell_counts.tolist() == expected_cell_counts
+
+
+@pytest.mark.parametrize(
+    ("train_cells", "is_urgent", "expected_receivers"),
+    [(20, False, [1, 2]), (100, False, [2]), (100, True, [1])],
+)
+def test_washout_waits_only_for_an_urgent_train_and_shortens_none(train_cells, is_urgent, expected_receivers):
+    requests = build_requests([(0, 1, 0, 4), (0, 2, 0, 0)])._replace(
+        cells=np.array([train_cells, 4.0]),
+        washout_cells=np.array([0, 70]),
+        is_urgent=np.array([is_urgent, False]),
+    )
+    assert select_due_requests(FLEET, build_demand(), requests).receivers.tolist() == expected_receivers

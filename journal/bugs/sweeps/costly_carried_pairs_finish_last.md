@@ -12,4 +12,8 @@ We built it again, and ran the test's fleet with 21 seeds. The last carried pair
 its standard error of 1.7, and the other pairs about 20 hours later than before. So those hardly delay the carried ones, and strict priority was rejected.
 Carried pairs that cost as much as the others are decided first (`test_next_sweep_takes_the_unfinished_pairs_first`).
 
+**Since then.** A carried pair's washout no longer waits for its sender's other retests. Where the work does not fit, [rationing](../../couplings-first.md) ranks
+unmapped pairs before any renewal, and under a budget it withholds the renewals. With three more sweeps of 7 hours, the test's fleet left 0 to 4 of its 6 or 7 costly pairs on four seeds, with and without
+rationing. Every sender there has a costly pair, so the cheap pairs are decided from pulses that run anyway. Only delaying their verdicts would pass the test.
+
 **Test.** `test_next_sweep_decides_costly_unfinished_pairs_before_all_others`, expected to fail.

@@ -25,6 +25,7 @@ from vantra.detection.inference.washout import (
 )
 from vantra.detection.ledger import Ledger, Suspect
 from vantra.detection.membership import list_later_senders
+from vantra.detection.repeated_looks import count_repeats
 from vantra.detection.request_causes import list_rule_ids
 from vantra.detection.signal import kalman
 from vantra.detection.signal.pulse_gains import Sampling, compute_cell_gains, compute_pulse_gains
@@ -239,6 +240,7 @@ def _request_screening(
         )
     hold_seconds = np.maximum(min_seconds, 2.0 * tests["push_seconds"])  # The gaps are as wide as the pulses.
     deficits = np.maximum(tests["deficit"], _compute_gain_rate(channel) * hold_seconds)
+    requests["min_cell_count"] = count_repeats(ledger, channel, requests)
     requests["width_cells"] = np.ceil(tests["width_seconds"] / channel.settings.trial_seconds)
     requests["deficit"] = np.where(is_first, first_deficits, deficits.clip(0.1, 1e3))
     delays = np.where(is_first, _compute_max_delay(channel) * (factors == 1), tests["delay"])

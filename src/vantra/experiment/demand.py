@@ -34,7 +34,7 @@ REQUEST_DTYPE = np.dtype(
         ("is_partial", "?"),  # The probe moves only some parameters, and need not exclude slower responses.
         ("deficit", "<f2"),  # Screening: the squared deflection to add, for an effect of `min_effect`.
         ("cell_count", "u1"),  # Of a train; 0 requests screening.
-        ("min_cell_count", "u1"),  # If the cells are wider than requested.
+        ("min_cell_count", "u1"),  # If the cells are wider than requested. Screening: the least pulse count.
         ("width_cells", "<u2"),
         ("lag_cells", "<u2"),  # Of the response to the train, or the longest delay to screen for.
         ("rule_id", RULE_ID_DTYPE),  # The `RuleId` that requests it.

@@ -28,19 +28,28 @@ MAX_POOLED_TRAIN_FRACTION = 2 / 3
 
 
 def _defer_washouts(demand: RoundDemand, requests: Requests, retest_limits: FloatArray) -> Requests:
-    """A washout shortens all jobs of its sender, so it waits for its trains and for most of its retests."""
+    """A washout shortens all jobs of its sender, so it waits for its urgent trains and most of its retests.
+
+    Other trains may queue for their locks for hours. They wait instead, if they do not fit after the washout.
+    """
     is_train, senders, count = requests.cell_counts > 0, requests.senders, len(retest_limits)
+    is_urgent = demand.mark_urgent_requests(requests)
     has_washout = (requests.washout_cells > 0) & ~is_train & ~requests.is_first
-    may_wait = has_washout & ~demand.mark_urgent_requests(requests)
+    may_wait = has_washout & ~is_urgent
     is_deferred = np.bincount(senders, ~may_wait & ~is_train, count) > retest_limits
-    is_deferred |= np.bincount(senders, is_train, count) > 0
+    is_deferred |= np.bincount(senders, is_train & is_urgent, count) > 0
     is_deferred &= demand.lateness <= MAX_WAITING_LATENESS
-    # However late it is, one that leaves no room for a train waits, or neither would ever be feasible.
-    train_cells = (requests.min_cell_counts + TRAIN_OVERHEAD_CELLS) * requests.width_cells * is_train
-    train_cells = reduce_groups(np.maximum, senders, train_cells, np.zeros(count, np.int64))[senders]
+    # However late it is, one that leaves no room for an urgent train waits, or neither would be feasible.
+    min_cells = (requests.min_cell_counts + TRAIN_OVERHEAD_CELLS) * requests.width_cells * is_train
+    urgent_cells = reduce_groups(np.maximum, senders, min_cells * is_urgent, np.zeros(count, np.int64))[
+        senders
+    ]
     caps = np.minimum(demand.cap_cells[senders], demand.cap_cells[requests.receivers])
-    is_blocking = has_washout & (train_cells > 0) & (requests.washout_cells + train_cells > caps)
-    return requests.select_rows(~(may_wait & is_deferred[senders] | is_blocking))
+    is_blocking = has_washout & (urgent_cells > 0) & (requests.washout_cells + urgent_cells > caps)
+    is_waiting = may_wait & is_deferred[senders] | is_blocking
+    washouts = requests.select_rows(has_washout & ~is_waiting).compute_sender_washouts(count)[senders]
+    cells = washouts + np.maximum(min_cells, requests.cells + requests.lag_cells)
+    return requests.select_rows(~(is_waiting | is_train & ~is_urgent & (washouts > 0) & (cells > caps)))
 
 
 def select_due_requests(fleet: FleetArrays, demand: RoundDemand, requests: Requests) -> Requests:

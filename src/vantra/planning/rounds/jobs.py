@@ -176,6 +176,10 @@ def _shape_blocks(
     )
     widths, counts = choose_pulses(demand, requests, blocks, np.column_stack(bounds).astype(float)).T
     widths = np.where(is_train, cell_widths, np.maximum(widths + ramps, 1))
+    # A look is repeated for as long as it would take alone, so wider pulses for others repeat less often.
+    repeats = requests.min_cell_counts * np.minimum((requests.cells + phases[blocks]) / widths[blocks], 1.0)
+    repeats = reduce_groups(np.maximum, blocks, repeats.astype(np.int64), np.zeros_like(counts))
+    counts = np.maximum(counts, np.minimum(repeats, limits.pulse_counts) * (counts > 0))
     counts = np.minimum(counts, ((limits.total_cells - phases) // widths + 1) // 2).clip(min=0)
     # A paired train needs a pulse and a neutral phase in each cell, and serves no other train's request.
     is_unpaired = (requests.cell_counts > 0) & ~requests.is_paired
@@ -205,6 +209,11 @@ def _shorten_saturated_blocks(
     shortest = blocks._replace(pulse_counts=blocks.pulse_counts - deferred_counts)
     loads, least_loads = (compute_lock_loads(fleet, senders, x.lengths) for x in (blocks, shortest))
     fractions = (loads - demand.cap_cells[senders]) / (loads - least_loads).clip(min=1)
+    # A test with many steps left must not need more rounds than all work on its lock.
+    round_counts = np.maximum(loads / demand.round_cells, 1.0)
+    deferred_counts = np.minimum(
+        deferred_counts, blocks.pulse_counts - round_up(blocks.pulse_counts / round_counts)
+    )
     return blocks._replace(
         pulse_counts=blocks.pulse_counts - round_nearest(fractions.clip(0, 1) * deferred_counts)
     )

@@ -41,7 +41,7 @@ def _compute_time_capacities(fleet: FleetArrays, demand: RoundDemand, loads: Flo
     capacities = np.full(len(loads), demand.remaining_cells)
     held_cells = _reduce_locks(fleet, np.maximum, loads).sum()
     if held_cells > fleet.held_limit * loads.max():  # Not all locks can be busy at once.
-        capacities *= fleet.held_limit * loads / held_cells
+        capacities *= max(fleet.held_limit, 1) * loads.clip(min=1) / held_cells
     return capacities
 
 
@@ -150,8 +150,10 @@ def ration_requests(fleet: FleetArrays, demand: RoundDemand, requests: Requests)
     )
     # The screening for which an admitted train would wait may never be admitted.
     is_urgent = is_suspect | is_admitted & (requests.cell_counts > 0)
+    # An unmapped pair goes before any renewal of a verdict, however little a round advances it.
+    is_renewal = requests.priorities > UNMAPPED_PRIORITY
     requests = requests._replace(
-        is_carried=requests.is_carried & ~is_rationed,
+        is_carried=np.where(is_rationed, is_admitted & ~is_renewal & is_renewal.any(), requests.is_carried),
         is_urgent=is_urgent & is_rationed & (is_reserved | ~is_waiting),
         ration_weights=np.where(is_admitted, 1, FILLING_WEIGHT).astype(np.float32) * is_rationed,
     )
