@@ -129,6 +129,18 @@ async def test_stale_file_undoes_a_change_only_with_a_confirmation(server, run_c
     assert (await read_loops(server))["b"]["owner"] == "storage"
 
 
+async def test_stale_value_is_recognized_beside_a_new_one(server):
+    edit = {"loops": [build_loop("b", owner="storage")], "expected_versions": {"b": 1}}
+    await server.operator.patch("/v1/fleet", edit)
+    for owner, expected in [
+        ("facilities", ["undoes the change of loop b in version 2 or earlier: owner"]),
+        ("storage", []),
+        ("compute", []),
+    ]:
+        edit = {"loops": [build_loop("b", owner=owner) | {"kind": "chiller"}]}
+        assert (await server.operator.patch("/v1/fleet", edit, dry_run=True))["risks"] == expected
+
+
 async def test_history_and_search_follow_a_replaced_loop(server):
     await save_verdicts(server, EFFECTS)
     await archive_map(server)

@@ -14,7 +14,7 @@ from vantra.coordinator.fleet_version import FleetVersion
 from vantra.coordinator.tasks import RunBlocking
 from vantra.documents.errors import MAX_REPORTED_PROBLEMS, format_value
 from vantra.fleet.difference import FleetDifference, build_patch, compute_difference, compute_patch_difference
-from vantra.fleet.edits import FleetEdit, build_owner_edit, compute_configuration_digest
+from vantra.fleet.edits import FleetEdit, build_owner_edit, list_replaced_digests
 from vantra.fleet.model import Fleet
 from vantra.fleet.patch import FleetPatch
 from vantra.fleet.risks import list_risky_changes
@@ -216,7 +216,7 @@ def _describe_conflicts(newest: NewestFleet, expected_versions: Mapping[str, int
 
 
 def _list_risks(newest: NewestFleet, patch: FleetPatch) -> tuple[str, ...]:
-    """A loop that returns to an earlier configuration may come from a stale file."""
+    """A field that returns to an earlier value may come from a stale file."""
     old, record = newest.topology, newest.current.record
     loops = tuple(filter(None, patch.loops.values()))
     old_loops = tuple(old.loops[x.id] for x in loops if x.id in old.loops)
@@ -227,11 +227,14 @@ def _list_risks(newest: NewestFleet, patch: FleetPatch) -> tuple[str, ...]:
     risks = list_risky_changes(Fleet((), old_loops, old.settings), Fleet(resources, loops, settings))
     for loop in loops:
         digests = record.earlier_digests.get(loop.id, ())
-        if digests and compute_configuration_digest(loop) in digests:
-            if version := newest.get_loop_version(loop.id):
-                risks.append(f"undoes the change of loop {loop.id} in version {version}")
-            else:
-                risks.append(f"undoes the removal of loop {loop.id}")
+        restored = list_replaced_digests(loop, old.loops.get(loop.id)) if digests else {}
+        if not (fields := [field for field, digest in restored.items() if digest in digests]):
+            continue
+        if version := newest.get_loop_version(loop.id):
+            names = ", ".join(fields)
+            risks.append(f"undoes the change of loop {loop.id} in version {version} or earlier: {names}")
+        else:
+            risks.append(f"undoes the removal of loop {loop.id}")
     return tuple(risks) if newest.version else ()
 
 

@@ -63,9 +63,7 @@ def compute_difference(old: Fleet | None, new: Fleet) -> FleetDifference:
         old_loop, new_loop = old_loops[loop_id], new_loops[loop_id]
         if old_loop == new_loop and has_equal_settings:
             continue
-        changes += (
-            FieldChange("loop", loop_id, *change) for change in _compare_values("", old_loop, new_loop)
-        )
+        changes += list_loop_changes(old_loop, new_loop)
         if _describe_sender(old_loop) != _describe_sender(new_loop):
             senders.append(loop_id)
         if _describe_receiver(old_loop, old.settings) != _describe_receiver(new_loop, new.settings):
@@ -135,6 +133,10 @@ def format_difference(difference: FleetDifference) -> list[str]:
 
 def _format_json(value: object) -> str:
     return "(absent)" if value is None else msgspec.json.encode(value).decode()
+
+
+def list_loop_changes(old: Loop, new: Loop) -> list[FieldChange]:
+    return [FieldChange("loop", new.id, *change) for change in _compare_values("", old, new)]
 
 
 def _compare_values(path: str, old: Any, new: Any) -> Iterator[tuple[str, Any, Any]]:

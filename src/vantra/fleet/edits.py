@@ -8,6 +8,7 @@ from typing import Annotated
 import msgspec
 
 from vantra.documents.errors import format_value, raise_problems
+from vantra.fleet.difference import list_loop_changes
 from vantra.fleet.model import Fleet, Loop, Resource, Settings
 from vantra.fleet.patch import FleetPatch
 from vantra.fleet.topology import Topology
@@ -76,8 +77,24 @@ def select_owner_fleet(fleet: Fleet, owner: str) -> Fleet:
     return Fleet(tuple(x for x in fleet.resources if x.id in resource_ids), loops)
 
 
-def compute_configuration_digest(loop: Loop) -> bytes:
-    """Return a hash of all fields. The round trip converts each integer in a float field, as storing does."""
-    loop = msgspec.msgpack.decode(msgspec.msgpack.encode(loop), type=Loop)
-    data = msgspec.msgpack.encode(loop, order="deterministic")
+def list_replaced_digests(old: Loop | None, new: Loop | None) -> dict[str, bytes]:
+    """Return, by field, a hash of each value that a change replaces. A removal has one, of the whole loop.
+
+    With the arguments swapped, a later change that restores a value has the same hash.
+    """
+    if old is None:
+        return {}
+    if new is None:
+        return {"": _compute_digest(_normalize_loop(old))}
+    changes = list_loop_changes(_normalize_loop(old), _normalize_loop(new))
+    return {x.field: _compute_digest((x.field, x.old)) for x in changes}
+
+
+def _normalize_loop(loop: Loop) -> Loop:
+    """Convert each integer in a float field, as storing does."""
+    return msgspec.msgpack.decode(msgspec.msgpack.encode(loop), type=Loop)
+
+
+def _compute_digest(value: object) -> bytes:
+    data = msgspec.msgpack.encode(value, order="deterministic")
     return hashlib.blake2b(data, digest_size=DIGEST_BYTES).digest()

@@ -7,7 +7,7 @@ import msgspec
 from msgspec.structs import replace
 
 from vantra.fleet.compatibility import is_harmless_edit
-from vantra.fleet.edits import compute_configuration_digest
+from vantra.fleet.edits import list_replaced_digests
 from vantra.fleet.model import Fleet, Loop
 from vantra.fleet.patch import FleetPatch, update_entries
 from vantra.fleet.topology import ProbeChange, Topology, UnitChange
@@ -16,7 +16,7 @@ from vantra.protocol.verdicts import Verdict
 from vantra.protocol.views import VerdictRow, build_verdict_row
 
 MAX_PREDECESSOR_COUNT = 16
-MAX_DIGEST_COUNT = 4  # A file that is stale by more changes of one loop is not recognized.
+MAX_DIGEST_COUNT = 16  # By loop. A stale value is not recognized after changes of this many others.
 # A day of changes in a fleet of 40,000 loops. Their history takes about 5 MB in every process.
 MAX_DEPARTED_LOOP_COUNT = 10_000
 
@@ -37,7 +37,7 @@ class FleetRecord(msgspec.Struct, frozen=True):
     join_times: dict[str, float] = {}  # By loop id, unless the loop was in the first version.
     # By loop id, the times of the last `MAX_RESTART_COUNT + 1` changes that invalidated any of its verdicts.
     restart_times: dict[str, tuple[float, ...]] = {}
-    # By loop id, the `compute_configuration_digest` of its last earlier configurations.
+    # By loop id, the last `list_replaced_digests` of its changes.
     earlier_digests: dict[str, tuple[bytes, ...]] = {}
     # The removed loops that still have entries above, in the order of their removal.
     departure_times: dict[str, float] = {}
@@ -176,7 +176,7 @@ class _RecordBuilder:
             record.placement_times[loop_id] = delta.time
         if old:
             self._record_channels(old, loop, delta)
-            digests = (*record.earlier_digests.get(loop_id, ()), compute_configuration_digest(old))
+            digests = (*record.earlier_digests.get(loop_id, ()), *list_replaced_digests(old, loop).values())
             record.earlier_digests[loop_id] = digests[-MAX_DIGEST_COUNT:]
         else:
             for times in (record.sender_change_times, record.receiver_change_times, record.join_times):
