@@ -38,12 +38,15 @@ A move changes only the configuration, so it takes a loop only from a resource w
 | Changes loop by loop (939c5c04) | 1000 to 1149 | scripted | 1, without a link to a change (below) |
 | The same, with `PATCH` in the service (112bd4b1) | 2000 to 2079 | real | 0 |
 | The same, and the operator uses it (1b65ab94) | 3000 to 3119 | real | 0 |
+| With batches of new loops (4ba3b88f) | 4000 to 4299 | scripted | 2 (below) |
 
 In the last run, 17 planted couplings of at least `min_effect` were cleared. Sixteen had a sender whose range or amplitude had been halved, and the
 other had 2.2 noise units. So `--changes` does not check the miss rate.
 
 Seed 1068 reported a short rest. A fenced actuator had rejected a write, so its agent ramped back without the token, and the plant
 recorded those 21 s as tuning between two holds. The agent's steps were within its limits. The check has no exemption for this.
+Seed 4015 found a defect: just after a removal, an export showed an outdated clearance of the removed sender as current.
+In seed 4138 an emergency stop stayed in force. The simulated operator had repeated its creation and release while the store lost messages, and the cause was not traced.
 
 ## Bursts and short lives
 
