@@ -14,7 +14,7 @@ owns 23 false detections and used 0 or 1 of them. The budget was there, but in t
 | Fewer schedules above the threshold (1.2 or 2 instead of 4) | No gain at either level: 802 against 771, and 815 against 811 loop-hours in all. Shorter trains fail more often. |
 | One stored counter that every analysis debits | Not built. Every save would compare one key. |
 | Each planner sums the balances of its own receivers, and nothing is stored | Not exact. A debt disappears when its loop leaves the fleet, and a lender can move to another component while its budget is lent. |
-| **Grants in the round's plan, charged to the ledger** | Trains cost 182 instead of 292 loop-hours at 100 loops (four fleets). |
+| **Grants in the round's plan, charged to the ledger** | Trains cost 181 instead of 273 loop-hours at 100 loops (four fleets). |
 
 ## Design
 
@@ -72,8 +72,12 @@ Ideal sweeps of `generate_scenario.py --loops 100`, seeds 5101 to 5104, one run 
 
 | | held loop-hours | of those, confirmations | false couplings |
 | --- | --- | --- | --- |
-| Each receiver's own pool | about 920 | 292 | 1 of 747 |
-| Shared | 809 | 182 | 3 of 747 |
+| No loans | 904 | 273 | 1 of 746 |
+| Loans | 804 | 181 | 1 of 744 |
+| Loans, an earlier run | 809 | 182 | 3 of 747 |
+
+In a whole simulation of 100 loops with 289 faults, 52 rounds ended with all of the receivers' balances available: no grant was lost.
+A smaller margin for the trains (0.8 instead of 1.5 standard deviations) and loans nearly twice as large each changed the total by under 1%.
 
 Beside reactive relays, 84 runs of seven plants with 1 to 20 relays had no false coupling.
 `tests/planning/test_false_alarm_pool.py` and `tests/coordinator/test_false_alarm_grants.py` check the accounting. Nobody but its author has checked the argument yet.

@@ -14,7 +14,7 @@ A sizing train decides no verdict, so P6 does not need the bystanders. But a tun
 | No bystander ever holds | Six relays of 0.9 noise units raised an effect of 16 to between 18.4 and 19.8, with errors of 0.5 to 0.8. |
 | Test the bystanders' trial logs afterwards | Not built. Many relays that each react a little stay below what the logs can show. |
 | Exposed trains count if they leave the size unchanged, for every response | A response with another lag has no precise size before its first long push. One of 8 was sized at 12.1 ± 1.2. |
-| **The same, but only for responses at the channel's own lag** | Sizing costs 10 loop-hours instead of 64 after the cheaper washouts, or 6% of the sweep. The relayed plant is sized at 15.2 to 16.5. |
+| **The same, but only for responses at the channel's own lag** | Sizing costs 12 loop-hours instead of 105, and the sweep 804 instead of 901 (four fleets). The relayed plant is sized at 15.2 to 16.5. |
 | Fewer suspicions | Not applied. The limit that prevents them also [misses real slow parts](bugs/detection/W4.md). Fewer washouts alone halved the requests, to about 10 per 100 loops. |
 
 ## Design

@@ -18,4 +18,8 @@ That prior for every shape kept false ones on a delayed channel with strong neig
 
 The hours are without the rule of 4 looks. Pairs without a late release pay nothing.
 
+**If both probes have a late release,** their releases add up at the start of each hold, and the search for the second probe's shape took that fall for one large, slow response:
+49 to 114 instead of 20, in 3 of 40 pairs. While a sender's probes are measured again, the readings until its known release is over are dropped. None of 60 pairs then had such a size.
+One still lists the second probe with the wrong sign, at a delay that fits its release, and three end undecided.
+
 **Tests.** `tests/detection/test_late_release_probes.py`.

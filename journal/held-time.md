@@ -1,0 +1,58 @@
+# Where the held time goes after the cheaper washouts, sizing and confirmations
+
+Figures are means of ideal sweeps of `generate_scenario.py --loops 100`, seeds 5101 to 5104, one run each. The fair bound of the first three is 280 loop-hours. One run varies by about 4%.
+
+| loop-hours | before | after | the change |
+| --- | --- | --- | --- |
+| First looks | 305 | 304 | |
+| Retests of the mean and of delays, coincidences and further effects | 175 | 195 | Washouts had hidden some of them. |
+| Washouts | 274 | 90 | [washouts.md](washouts.md#making-them-cheaper) |
+| Confirmations | 260 | 181 | [false-alarm-pool.md](false-alarm-pool.md) |
+| Sizing | 173 | 12 | [sizing-trains.md](sizing-trains.md) |
+| Idle | 18 | 17 | |
+| **Total; sweep hours** | **1,214; 39** | **804; 28** | |
+| Couplings missed; false | 0 of 586; 0 of 737 | 0 of 586; 1 of 744 | |
+
+The first column counts a job's whole time for one kind of request, and the second is the planner's account. The second also includes the other changes of the planner and the detector since then.
+
+| each change alone | without | with |
+| --- | --- | --- |
+| Washouts, on the earlier code, in their first version | 1,214 | 940 |
+| Sizing without bystanders, on the later code | 901 | 804 |
+| Loans, on the later code | 904 | 804 |
+
+## What stands between this and twice the bound
+
+The sweep costs 2.9 times its bound. First looks alone are 1.1 times.
+
+- **Bystanders, about 160 loop-hours.** A train holds about 25 loops for 2. With every attempt at a level of 0.2, trains still cost 163 in all.
+  Aligned trials would, and were not built. A third of the trains' time is for couplings below `min_effect`, which are too clear to be cleared.
+- **Retests, about 195.** 4% of the tests need one, and each holds two loops for its own references. Heavy tails cause 58 of them, through the check of coincidences.
+- **Washouts, 90.**
+
+## Later weeks
+
+The second week costs 103% to 104% of the first (seeds 5101 to 5103, 5105 and 5106), where the aim was 90%. Its first looks are 11% to 13% cheaper, because the noise and the lags are known.
+That shorter pass leaves more retests and supplies fewer free washouts, and each earlier coupling below `min_effect` must be confirmed again or resolved by a tighter bound.
+
+Nothing else was found that stays valid. A clearance or a washout of last week says nothing about a coupling or a release that is new, and a coupled verdict needs randomized pushes of its own sweep.
+Earlier prototypes gained 1% to 3% from sending known couplings straight to a train. Carrying over that an effect had no slow part would save about 2%, and was not built.
+
+## Varied fleets
+
+`generate_varied_scenario.py` with 60 loops, one ideal sweep each, after the changes:
+
+| seed | multiple of the bound | largest part |
+| --- | --- | --- |
+| 6202 | 3.7 | First looks |
+| 6203 (cap of 60 trials, held limit 25%) | 5.1 | Washouts, 39% |
+| 6205 (level shifts, 12% coupled) | 5.2 | Confirmations, 31%; washouts after a shift that met a pulse by chance, 21% |
+| 6207 | 3.3 | First looks |
+| 6204 and 6208 (80% dirty channels) | over 6 and over 10; stopped before their ends | Spread over all rules. In one of two runs of 6204, requests for calibration took a third; the cause was not found. |
+
+## Short caps
+
+Under a cap of 20 trials, a retest held for 13 of them. Its delayed responses began after the hold, and its pulse had one reading as a reference, so the pair reached the round limit.
+A retest that needs several holds now fills each, for its delay first. A longer reference alone did not help. Two of three seeds then finish; the third has a false own lag of 79 s, whose settling time leaves no room.
+
+Late in a sweep, a sender's washout no longer waited for its train, and under a cap of 42 trials neither then fitted a hold. Up to 8 of 182 pairs stayed open. Such a washout always waits now.
