@@ -35,5 +35,5 @@ def test_every_slow_channel_among_strong_neighbors_has_its_true_noise_unit():
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="W1")
 def test_slow_channel_has_its_true_noise_unit_under_a_short_cap():
-    for seed in (6, 9):
+    for seed in range(24):  # About one in six fails.
         assert run_sweep(seed, 4, 600)[1] < 2, seed

@@ -17,7 +17,7 @@ theirs.
 **The remainder.** The check for a change of the sensor's gain misfired. On a channel whose level is near 0, lagged responses raise the level and the changes between
 edges by the same factor. The measurement then started again without its washout, up to twice, and the last unit came from responses. A rise counts only if a third of it
 remains in the residuals of the newest hold. The fleet of seed 12 went from units of up to 23.5 to 1.1, and from 20.9 held loop-hours to 16.1.
-Under a hold cap below 107 trials there is no washout, and the limit in `docs/error-rates.md` stands.
+Under a hold cap below 107 trials there is no washout, and the limit in `docs/error-rates.md` stands. Under a cap of 40 trials, 4 of 24 fleets still end with 5 to 42 times their unit.
 
 It still misfired where the fit of large lagged responses left large residuals: a channel that had its true unit lost its washout in the third hold, and ended at 2 to 5 times that unit.
 A rise from a level near 0 on a lagged channel no longer counts while the known responses can explain the new level.
