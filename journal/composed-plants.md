@@ -3,8 +3,8 @@
 ## Problem
 
 After hundreds of fixes, the first new plants that were tried were again saved as uncoupled. Every benchmark had grown beside the
-detector, so its figures showed only that known cases stayed fixed. `benchmarks/composed_plants` was written without reading the
-detector's code, tests or documents, and no block or range has changed since its first sweep.
+detector, so its figures showed only that known cases stayed fixed. `benchmarks/composed_plants` was written from the detection contract alone, without reading the
+detector's code, tests or design, and no block or range has changed since its first sweep.
 
 ## Design
 

@@ -6,8 +6,10 @@ from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from typing import Protocol
 
+import msgspec
+
 from vantra.clock import Clock, sleep_for
-from vantra.fleet.difference import compute_difference, format_difference
+from vantra.fleet.difference import FleetDifference, compute_difference
 from vantra.fleet.edits import FleetEdit
 from vantra.fleet.model import Fleet, Loop
 from vantra.protocol.sweeps import ConflictError
@@ -34,6 +36,12 @@ class FleetService(Protocol):
 
     async def release_quarantines(self, loop_ids: set[str]) -> Iterable[str]:
         """Release those of `loop_ids`, and return the ids that had one."""
+
+
+def _convert_to_json(difference: FleetDifference) -> object:
+    """Return the changes of loops as the HTTP API transmits them, with lists for tuples."""
+    changes = difference.added_loops, difference.removed_loops, difference.changes
+    return msgspec.json.decode(msgspec.json.encode(changes))
 
 
 class FleetEditor:
@@ -120,7 +128,7 @@ class FleetEditor:
             return False
         # This edit would otherwise hide that the service has lost an earlier one of the same loop.
         expected = compute_difference(Fleet((), old_loops), Fleet((), edit.loops))
-        if format_difference(update.difference) != format_difference(expected):
+        if _convert_to_json(update.difference) != _convert_to_json(expected):
             self._mark_lost(loops)
         return not update.is_pending
 
