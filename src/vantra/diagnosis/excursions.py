@@ -104,6 +104,9 @@ def _fit_side(
             sums = [(sign * x.sizes).clip(0).sum() for _, x in rows]
             events = np.bincount([x for x, _ in rows], sums, MAX_LEVEL + 1) / typical_size
             rates, response_probability = _sample_rates(counts, events, rng)
+            rates *= rng.lognormal(
+                0, 1 / len(sizes), (len(rates), 1)
+            )  # The first few may be unusually small.
             samples, probability = (
                 samples + sign * typical_size * rates,
                 max(probability, response_probability),

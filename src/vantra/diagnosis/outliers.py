@@ -161,7 +161,11 @@ def _delete_outliers(target: Target, recordings: Sequence[Recording], lag: Lag) 
     responses = np.abs(design.T @ (solver @ (values - sizes[0] - sizes[1].cumsum())))
     spreads = np.concatenate([x.spreads @ x.compute_responses(Lag(0.0)) for x in segments])
     thresholds = MIN_EXCURSION_SCORE * np.hypot(max(measure_scale(scores), 1.0), spreads)
-    thresholds += MISFIT_FRACTION * maximum_filter1d(responses, MISFIT_READING_COUNT)
+    misfits = MISFIT_FRACTION * maximum_filter1d(responses, MISFIT_READING_COUNT)
+    is_near_edge = misfits > thresholds
+    # A wrong lag misfits at least one reading at each large edge.
+    if 2 * MISFIT_READING_COUNT * np.count_nonzero(sizes[:, is_near_edge]) > is_near_edge.sum():
+        thresholds += misfits
     rows = target.summary.noise_unit * np.vstack([sizes * (np.abs(sizes) > thresholds), thresholds])
     return np.split(rows, np.cumsum([len(x.values) for x in segments])[:-1], axis=1)
 
