@@ -7,8 +7,10 @@ import pytest
 from msgspec.structs import replace
 
 from tests.coordinator.sweep_harness import DAY, HOUR, SweepHarness, build_fleet, build_loop
+from vantra.coordinator.analysis import analyzer
 from vantra.coordinator.sweeps import receiver_changes
 from vantra.coordinator.sweeps.opening import ReceiverUpdater
+from vantra.coordinator.sweeps.receivers import SweepReceivers
 from vantra.fleet.model import Channel, Parameter
 from vantra.protocol.diagnoses import DiagnosisRequest
 from vantra.protocol.fleets import MAX_RESTART_COUNT, PendingReason
@@ -310,3 +312,26 @@ def test_all_nodes_reconcile_and_a_delayed_request_changes_nothing(monkeypatch):
             delayed = replace(request, compares=[])  # As if the leader and the sweep were still the same.
             assert not await harness.retry_request(lambda _, x=changes, y=delayed: handle_request(x, y))
         assert await harness.call_service("receivers.load_map_states", list("abcdef")) == states
+
+
+def test_analysis_awaits_a_slow_reconciliation_without_a_timeout(monkeypatch, caplog):
+    loops = [build_loop(x) for x in "abcdef"]
+    harness = SweepHarness(loops, node_count=3)
+    reconcile_fleet = SweepReceivers.reconcile_fleet
+
+    async def reconcile_after_round(*arguments):
+        await harness.nodes[0].coordinator.service_clock.sleep_until(get_round(harness).index.plan.end + 100)
+        await reconcile_fleet(*arguments)
+
+    monkeypatch.setattr(SweepReceivers, "reconcile_fleet", reconcile_after_round)
+    monkeypatch.setattr(analyzer._ANALYZE, "timeout_factor", 1)
+
+    @harness.run_script
+    async def run_test():
+        sweep = await harness.start_sweep()
+        await harness.wait_for_push("a")
+        await apply_loops(harness, loops[:-1])
+        await harness.finish_sweep(sweep)
+        await harness.assert_complete_map()
+        assert "analyze_hold" not in caplog.text
+        assert not any(x.coordinator.statistics.counters["observations_discarded"] for x in harness.nodes)

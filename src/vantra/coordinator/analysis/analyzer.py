@@ -7,6 +7,7 @@ Any node can take over, because the compare-and-swap of a save counts an observa
 import asyncio
 from collections import Counter
 from contextlib import suppress
+from enum import Enum
 from functools import partial
 
 import msgspec
@@ -42,8 +43,13 @@ class _AnalysisRequest(msgspec.Struct, frozen=True, array_like=True):
     report: HoldReport
 
 
-# The response is False if the detector has failed.
-_ANALYZE = PeerMethod("analyze_hold", _AnalysisRequest, bool, timeout_factor=20)
+class _Result(Enum):
+    DONE = "done"
+    FAILED = "failed"  # The detector or the node has failed.
+    UNRECONCILED = "unreconciled"  # The receiver's state awaits a fleet change.
+
+
+_ANALYZE = PeerMethod("analyze_hold", _AnalysisRequest, _Result, timeout_factor=20)
 
 
 class Analyzer:
@@ -98,15 +104,24 @@ class Analyzer:
         """Return once the result and `report` are saved, or the round has finished."""
         peers, request = self._peers, _AnalysisRequest(inputs, report)
         ranking = peers.rank_nodes(get_root_key(inputs.observation.loop))
+        delay_seconds = self._timing.retry_seconds
         while True:
+            result = _Result.FAILED
             async with self._slots.acquire_slot(
                 [*filter(peers.is_available, ranking)][:REPLICA_COUNT]
             ) as node:
                 if node == peers.node_name:
-                    return await self._analyze_locally(request)
-                with suppress(StoreError):
-                    if peers.is_available(node) and await peers.call_method(node, _ANALYZE, request):
-                        return
+                    result = await self._analyze_locally(request)
+                elif peers.is_available(node):
+                    with suppress(StoreError):
+                        result = await peers.call_method(node, _ANALYZE, request)
+            if result is _Result.DONE:
+                return
+            # A wait inside the request would block other receivers' slots, and look like a node's failure.
+            if result is _Result.UNRECONCILED:
+                await asyncio.sleep(delay_seconds)
+                delay_seconds = min(2 * delay_seconds, self._timing.quorum_timeout_seconds)
+                continue
             ranking.remove(node)
             while self._election.is_store_full:  # That node keeps its result, and repeats only the save.
                 await asyncio.sleep(self._timing.heartbeat_seconds)
@@ -123,29 +138,32 @@ class Analyzer:
                 if len(index.topology.loops) >= process.min_loop_count and not index.plan.is_diagnosis:
                     await process.prepare_round(index)
 
-    async def _handle_request(self, request: _AnalysisRequest) -> bool:
+    async def _handle_request(self, request: _AnalysisRequest) -> _Result:
         try:
-            await self._analyze_locally(request)
+            return await self._analyze_locally(request)
         except Exception:  # The caller finally runs the detector itself, and reports the error.
-            return False
-        return True
+            return _Result.FAILED
 
-    async def _analyze_locally(self, request: _AnalysisRequest) -> None:
+    async def _analyze_locally(self, request: _AnalysisRequest) -> _Result:
         observation = request.inputs.observation
         async with self._save_limit:
             active_round = await self._retry(lambda: self._feed.load_round(observation.round_id))
             while active_round and not active_round.is_finished:
                 context = request.inputs.build_context(active_round.index)
-                if await self._save_analysis(observation, context, request.report, active_round):
-                    return
+                is_saved = await self._save_analysis(observation, context, request.report, active_round)
+                if is_saved:
+                    return _Result.DONE
                 if await self._retry(partial(self._store.get, active_round.open_guard.key)) is None:
                     break
+                if is_saved is None:
+                    return _Result.UNRECONCILED
         self._statistics.counters["observations_discarded"] += 1
+        return _Result.DONE
 
     async def _save_analysis(
         self, observation: Observation, context: HoldContext, report: HoldReport, active_round: ActiveRound
-    ) -> bool:
-        """Return False if the state has changed or awaits its reconciliation, or the round has finished.
+    ) -> bool | None:
+        """Return False if the state has changed or the round has finished, and None if it is unreconciled.
 
         No retry of a store request repeats the analysis.
         """
@@ -158,8 +176,7 @@ class Analyzer:
         if stored and fleet.has_same_receiver(planned, observation.loop):
             version = fleet.record.get_neighborhood_version(fleet.topology.loops[observation.loop])
             if version > head.reconciled_version:
-                await asyncio.sleep(self._timing.retry_seconds)
-                return False
+                return None
             if version > planned.version:
                 context = replace(context, topology=fleet.topology)
             analysis = await self._run_detector(stored.state, observation, context)
