@@ -1,7 +1,7 @@
 """Sweeps of fleets that are cut into tiny partitions, with the scripted detector."""
 
 import asyncio
-from itertools import pairwise
+from itertools import count, pairwise
 
 import pytest
 from msgspec.structs import replace
@@ -173,6 +173,7 @@ def test_store_refuses_the_overlapping_round_of_a_second_planner():
             plan = RoundPlan(round_id, 1, now + 600, now + 900, (Hold(loop_id, now + 600, now + 900),), ())
             await rounds.save_round(context, plan, fleet, f"partition-{round_id}", None)
 
+        await asyncio.sleep(60)  # The idle driver claims the counter too, after each change of the policy.
         await second.claim_rounds()
         await first.claim_rounds()
         await save_round(first, 1, "link-feed-00")
@@ -199,6 +200,8 @@ def test_first_rounds_are_spread_over_one_round_and_its_rest():
         deployment.nodes[0].coordinator.rounds.add_listener(record_start)
         await asyncio.sleep(HOUR)  # An agent rests after its start.
         await deployment.start_sweep()
+        await asyncio.sleep(300)
+        await update_policy(deployment, deadline_seconds=DAY)  # It restarts the driver's step.
         await asyncio.sleep(HOUR)
         assert [y - x for x, y in pairwise(starts.values())] == pytest.approx([900, 900], abs=15)
 
@@ -347,3 +350,32 @@ def test_large_fleet_without_a_cut_starts_as_soon_as_a_stop_ends():
         assert deployment.nodes[0].coordinator.rounds.rounds
 
     run_script([build_bridge(f"loop-{index}", "feed") for index in range(10)], script)
+
+
+def test_partitions_plan_although_the_fleet_changes_faster_than_they_compute():
+    loops, step_seconds = build_chain(60), 10.0
+
+    async def run_slowly(function, *arguments):
+        await asyncio.sleep(step_seconds)
+        return function(*arguments)
+
+    async def replace_loops(deployment):
+        for index in count():
+            fleet = build_fleet([*loops, build_bridge(f"new-{index}", f"feed-{7 * index % 60:02}")])
+            await deployment.retry_request(lambda node, fleet=fleet: node.fleets.apply_fleet(fleet))
+            await asyncio.sleep(step_seconds)
+
+    async def script(deployment):
+        node, planning_times = deployment.nodes[0].coordinator, []
+        await deployment.force_partitions(60)
+        await asyncio.sleep(HOUR)
+        node.run_blocking = run_slowly
+        node.rounds.add_listener(lambda _: planning_times.append(deployment.event_loop.now))
+        await deployment.start_sweep()
+        started_at, changes = deployment.event_loop.now, asyncio.create_task(replace_loops(deployment))
+        await deployment.wait_until(lambda: len(node.rounds.rounds) == 2, "a round of each partition", HOUR)
+        changes.cancel()
+        assert planning_times[0] - started_at < 27 * step_seconds
+        assert planning_times[-1] - planning_times[0] < 2700  # One round and its rest.
+
+    run_script(loops, script)

@@ -26,15 +26,37 @@ from vantra.planning.sweeps.reservations import (
 )
 
 
+class StartSchedule:
+    """Spreads the first rounds of idle partitions in time."""
+
+    def __init__(self) -> None:
+        self._start_times: dict[str, float] = {}  # By partition id.
+        self._last_start = "", -math.inf, 0.0  # Its partition id, its time and its interval.
+
+    def schedule_start(self, partition_id: str, earliest_time: float, interval_seconds: float) -> float:
+        """Return when an idle partition may plan, and keep the next one waiting for `interval_seconds`.
+
+        The time stands until the partition's next claim, also if a fleet change replaces its runner.
+        """
+        if partition_id not in self._start_times:
+            last_id, last_time, last_seconds = self._last_start
+            # A partition that could not use its interval does not wait for the end of it.
+            time = max(earliest_time, last_time + last_seconds * (last_id != partition_id))
+            self._start_times[partition_id], self._last_start = time, (partition_id, time, interval_seconds)
+        return self._start_times[partition_id]
+
+    def clear_start(self, partition_id: str) -> None:
+        self._start_times.pop(partition_id, None)
+
+
 class LeaderReservations(Reservations):
     """Serves one step of the driver."""
 
-    def __init__(self, run_blocking: RunBlocking) -> None:
+    def __init__(self, run_blocking: RunBlocking, starts: StartSchedule) -> None:
         super().__init__()
         self._run_blocking = run_blocking
         self._has_changed = asyncio.Event()
-        self._start_times: dict[str, float] = {}  # By partition id.
-        self._last_start = "", -math.inf, 0.0  # Its partition id, its time and its interval.
+        self.starts = starts
 
     async def reserve_rounds(
         self, active_rounds: Iterable[ActiveRound], finished_ids: Collection[int]
@@ -56,20 +78,8 @@ class LeaderReservations(Reservations):
     async def wait_for_release(self) -> None:
         await self._has_changed.wait()
 
-    def schedule_start(self, partition_id: str, earliest_time: float, interval_seconds: float) -> float:
-        """Return when an idle partition may plan, and keep the next one waiting for `interval_seconds`.
-
-        The time stands until the partition's next claim, also if a fleet change replaces its runner.
-        """
-        if partition_id not in self._start_times:
-            last_id, last_time, last_seconds = self._last_start
-            # A partition that could not use its interval does not wait for the end of it.
-            time = max(earliest_time, last_time + last_seconds * (last_id != partition_id))
-            self._start_times[partition_id], self._last_start = time, (partition_id, time, interval_seconds)
-        return self._start_times[partition_id]
-
     def claim_locks(self, partition_id: str, topology: Topology, request: LockRequest) -> Claim | None:
-        self._start_times.pop(partition_id, None)
+        self.starts.clear_start(partition_id)
         return super().claim_locks(partition_id, topology, request)
 
 

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 from vantra.coordinator.sweeps.assignment import is_large_fleet
-from vantra.coordinator.sweeps.claims import LeaderReservations
+from vantra.coordinator.sweeps.claims import StartSchedule
 from vantra.coordinator.sweeps.component import Component
 from vantra.coordinator.sweeps.context import ClusterState, SweepContext
 from vantra.coordinator.sweeps.progress import ProgressPublisher
@@ -105,7 +105,7 @@ class ComponentTiming:
         return max(start, hold_end + self.component.takeover_seconds) if is_limited else start
 
     def find_planning_time(
-        self, window: tuple[float, float], receiver_count: int, reservations: LeaderReservations
+        self, window: tuple[float, float], receiver_count: int, starts: StartSchedule
     ) -> float:
         """Return when to plan a round in `window` for `receiver_count` loops.
 
@@ -125,7 +125,7 @@ class ComponentTiming:
             interval_seconds = cycle_seconds * receiver_count / len(topology.loops)
             latest_time = min(window[1], self.find_deadline()) - cycle_seconds
             time = max(
-                time, min(reservations.schedule_start(self.component.id, time, interval_seconds), latest_time)
+                time, min(starts.schedule_start(self.component.id, time, interval_seconds), latest_time)
             )
         return min(time, self.find_deadline())
 

@@ -11,7 +11,7 @@ from vantra.coordinator.analysis.outcomes import RoundOutcome
 from vantra.coordinator.fleet_registry import FleetVersion
 from vantra.coordinator.round_feed import ActiveRound
 from vantra.coordinator.safety.guardrails import has_guardrail
-from vantra.coordinator.sweeps.claims import LeaderReservations
+from vantra.coordinator.sweeps.claims import LeaderReservations, StartSchedule
 from vantra.coordinator.sweeps.context import (
     ClusterState,
     SweepContext,
@@ -62,7 +62,10 @@ def _compute_min_report_timeout(settings: Settings, clock_speed: float) -> float
 class SweepRounds:
     def __init__(self, cluster: ClusterState, fence: Compare) -> None:
         self.ledger = SweepLedger(0)
-        self.reservations = LeaderReservations(cluster.run_blocking)
+        self._starts = (
+            StartSchedule()
+        )  # It outlasts a step, or frequent steps would start only one partition.
+        self.reservations = LeaderReservations(cluster.run_blocking, self._starts)
         self.false_alarms = FalseAlarmPool()
         self.reports = ReportTracker(cluster.store)
         self.amplitudes = cluster.amplitudes.create_mirror()
@@ -100,12 +103,12 @@ class SweepRounds:
                     await self._repository.delete_usage(usage.round_id, self._fence)
                 else:
                     await self._cluster.run_blocking(ledger.add_round, usage)
-            self.ledger = ledger
+            self.ledger, self._starts = ledger, StartSchedule()
         for round_id in sorted(self._finishing_round_ids - active_rounds.keys()):
             if finished_usage := await self._repository.load_usage(round_id):
                 self.ledger.add_round(finished_usage)
         self._finishing_round_ids = set(active_rounds)
-        self.reservations = LeaderReservations(self._cluster.run_blocking)
+        self.reservations = LeaderReservations(self._cluster.run_blocking, self._starts)
         await self.reservations.reserve_rounds(active_rounds.values(), ())
         self.false_alarms.load_charges(self.ledger, (x.index.plan for x in active_rounds.values()))
         return list(active_rounds.values())
