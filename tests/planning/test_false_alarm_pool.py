@@ -3,10 +3,13 @@
 import itertools
 import math
 
+import numpy as np
 import pytest
 
 from tests.detection.sweeps import build_coupling, build_scenario
 from vantra.detection.evidence import decode_evidence
+from vantra.detection.inference.cfar import Steps, evaluate_edges
+from vantra.experiment.trains import draw_schedules
 from vantra.fleet.model import Settings
 from vantra.planning.rounds.false_alarms import MAX_LOAN, summarize_funds
 from vantra.planning.sweeps.false_alarm_pool import FalseAlarmPool
@@ -131,3 +134,13 @@ def test_receivers_never_owe_more_than_the_cleared_pairs_have_left():
         assert debt <= sum(x.false_alarm_pool for x in states) + 1e-9
         max_debt = max(max_debt, debt)
     assert max_debt > 0
+
+
+def test_train_without_any_budget_detects_nothing():
+    rng = np.random.default_rng(0)
+    [schedule], responses = draw_schedules(16, 1, rng), np.triu(np.ones((17, 16)))
+    responses -= responses.mean(axis=1, keepdims=True)
+    readings = 50.0 * (schedule - 0.5)
+    steps = Steps(responses @ responses.T, responses @ readings, readings)
+    results = [evaluate_edges(schedule, steps, 50.0, level, rng) for level in (0.0, 0.05)]
+    assert [x.is_detection for x in results] == [False, True] and results[0].next_level == 0

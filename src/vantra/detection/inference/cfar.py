@@ -95,7 +95,8 @@ def _list_alternatives(
     if count_schedules(len(schedule)) <= MAX_ENUMERATED_COUNT:
         schedules = list_schedules(len(schedule))
         return np.vstack([schedule, schedules[(schedules != schedule).any(axis=1)]])
-    count = min(max(math.ceil(TAIL_SCHEDULE_COUNT / level), MIN_SCHEDULE_COUNT), MAX_SCHEDULE_COUNT)
+    count = math.ceil(TAIL_SCHEDULE_COUNT / level) if level else MAX_SCHEDULE_COUNT
+    count = min(max(count, MIN_SCHEDULE_COUNT), MAX_SCHEDULE_COUNT)
     return np.vstack([schedule, draw_schedules(len(schedule), count - 1, rng)])
 
 

@@ -19,6 +19,7 @@ MAX_LOAN = 0.25  # A level of 0.2. Beyond it, a train's references and settling 
 # Loans are limited so that at most this fraction of the reported couplings is expected to be false.
 MAX_FALSE_FRACTION = 0.01
 LENT_SHARE = 0.7  # Of the balance, in one round. The rest remains for the receivers' own requests.
+GRANTED_SHARE = 0.9  # With those requests. A reopened pair has no other budget, so some always remains.
 # A train holds a resource's members, so a round has at most about one confirmation per this many loops.
 LOOPS_PER_CONFIRMATION = 8
 FITTED_TERM_COUNT = 2  # Cells that a train spends on its level and its edges.
@@ -58,8 +59,8 @@ def list_grants(
     """Return `Hold.false_alarm_grants` by loop index, for a round that serves all of `requests`."""
     rows, grants = np.flatnonzero(requests.grants), defaultdict[int, dict[str, float]](dict)
     amounts = requests.grants[rows].astype(float)
-    if amounts.sum() > funds.balance:
-        amounts *= funds.balance / amounts.sum()
+    if amounts.sum() > (limit := GRANTED_SHARE * funds.balance):
+        amounts *= limit / amounts.sum()
     for receiver, sender, amount in zip(
         requests.receivers[rows].tolist(), requests.senders[rows].tolist(), amounts.tolist(), strict=True
     ):
