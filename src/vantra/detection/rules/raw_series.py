@@ -45,6 +45,20 @@ def _mark_known_looks(channel: ChannelState, fit: SegmentFit, sender: int | None
     return np.asarray(is_visible & (fit.design.looks["sender"] != sender))
 
 
+def _bound_exploration(channel: ChannelState, fit: SegmentFit, sender: int | None) -> FloatArray:
+    """Return, by reading, how far the trials of the known neighbors other than `sender` may move it."""
+    times, bounds = fit.design.times, np.zeros(len(fit.design.times))
+    holds = {x: (start, end) for x, start, end, *_ in fit.design.explorers.tolist()}
+    for other, neighbor in channel.model.neighbors.items():
+        if other != sender and neighbor.largest_size:
+            (start, end), lag = holds.get(other, (0.0, math.inf)), fit.model.get_lag(other)
+            # A sender may start its hold a trial late, and its lag may be twice as long as it seems.
+            seconds = np.maximum(times - max(start, 0.0) - lag.delay - channel.settings.trial_seconds, 0.0)
+            decays = np.exp(-seconds / (2 * lag.time_constant + channel.trial_seconds))
+            bounds += neighbor.largest_size * np.where(times > end, 1.0, decays)
+    return bounds
+
+
 def _restore_series(channel: ChannelState, fit: SegmentFit, sender: int | None) -> _Series:
     """Return all readings, less the own transient and the visible responses to all but `sender`."""
     design, segment, is_known = fit.design, fit.segment, _mark_known_looks(channel, fit, sender)
@@ -55,6 +69,7 @@ def _restore_series(channel: ChannelState, fit: SegmentFit, sender: int | None) 
     tolerances = TOLERANCE_SCORE * np.sqrt(fit.extras[kalman.EXPOSURE] + design.added_variances)
     sizes = np.abs(responses) + np.abs(design.subtracted - design.level)
     tolerances += MISFIT_FRACTION * maximum_filter1d(sizes, MISFIT_READING_COUNT)
+    tolerances += _bound_exploration(channel, fit, sender) / design.scale
     series = np.array([design.times, values, np.abs(values) * (np.abs(values) > tolerances)])
     series[1:] *= design.scale
     if segment.code_times:
