@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from vantra.detection.channel import CERTAIN_SCORE, ChannelState
+from vantra.detection.channel import ChannelState
 from vantra.detection.evidence import Table
 from vantra.detection.inference.exact_values import build_rate_scorer, measure_rate_changes
 from vantra.detection.signal import events, kalman
@@ -30,7 +30,7 @@ class Coincidences(NamedTuple):
 
     scores: FloatArray  # See `signal.events` and `signal.event_rates`; 0 without an event near the pulses.
     residual_scores: FloatArray  # Of only the changes that the test's fitted responses do not explain.
-    # The channel has outliers, and the pushed readings are too few to show that they do not become frequent.
+    # The readings are too few to show that error codes or extreme values do not become frequent.
     is_rate_open: NDArray[np.bool_]
     history: list[Events]  # By fit, without the error codes.
     has_late_extremes: bool = False  # A test is open because extreme readings have followed its pulses.
@@ -68,12 +68,6 @@ def list_events(channel: ChannelState, fits: Sequence[SegmentFit]) -> list[Event
         )
         for x in fits
     ]
-
-
-def _has_outliers(channel: ChannelState, fits: Sequence[SegmentFit]) -> bool:
-    limit = max(2 * CERTAIN_SCORE * channel.quiet_scale, channel.min_effect / events.READING_PROBABILITY)
-    spikes = ((x.extras[kalman.SPIKES] - x.design.added_variances).max() * x.design.scale**2 for x in fits)
-    return bool(channel.model.sensor.isolated_values) or any(x > limit**2 for x in spikes)
 
 
 def _score_with_responses(
@@ -141,15 +135,6 @@ def measure_coincidences(channel: ChannelState, fits: Sequence[SegmentFit], test
         keys.update(fit.design.looks[["sender", "probe"]][sizes > EVENT_SCORE * channel.quiet_scale].tolist())
     for sender, probe in keys & positions.keys():
         scores[positions[sender, probe]] = _score_with_responses(channel, fits, changes, sender, probe)
-    if _has_outliers(channel, fits):
-        counts = np.zeros(len(channel.tests))
-        for fit in fits:
-            indexes, is_found = channel.find_tests(fit.design.looks)
-            pulses = fit.design.pulses
-            widths = np.diff(fit.design.times.searchsorted(pulses[:, 1:3]))[:, 0]
-            np.add.at(counts, indexes[pulses[:, 0].astype(int)], widths * is_found[pulses[:, 0].astype(int)])
-        min_count = math.log(1 - channel.settings.detection_probability, 1 - events.READING_PROBABILITY)
-        is_rate_open = counts[channel.find_tests(tests)[0]] < min_count
     if channel.model.sensor.isolated_values:
         rate_scores, _, smallest_scores, _ = np.transpose(measure_rate_changes(channel, list(positions)))
         scores = np.maximum(scores, rate_scores)

@@ -52,7 +52,8 @@ def request_latch_train(channel: ChannelState, test: int, is_confirmed: bool) ->
     if is_confirmed:
         response = _find_confirmed_response(channel, sender, probe)
         return request._replace(response=response) if response else None
-    shape = channel.model.neighbors.get(sender, Neighbor()).shapes.get(probe)
+    neighbor = channel.model.neighbors.get(sender, Neighbor())
+    shape = None if tests["is_variance"][test] or probe in neighbor.spreads else neighbor.shapes.get(probe)
     if not (
         shape and score > CERTAIN_SCORE and shape.fall.total_seconds > LASTING_TRIALS * channel.trial_seconds
     ):

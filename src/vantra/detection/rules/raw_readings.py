@@ -31,6 +31,9 @@ from vantra.experiment.rule_ids import RuleId
 # Of excursions far above the noise, a clearance excludes that the push adds or removes this fraction of the
 # readings. A smaller one would take days on a channel that switches every few minutes.
 OCCUPANCY_FRACTION = 0.2
+# A push would have to triple the frequency of rarer shifts or bursts to add that fraction. Instead, it must not
+# move the level by this multiple of its usual change, which takes about one look, or by most of an excursion.
+RARE_SCORE, MAX_RARE_FRACTION = 4.0, 0.75
 MISS_SHARE = 0.25  # Of the miss rate, at each look. Repeated looks spend the rest.
 PASS_MARGIN = 1.0  # Standard errors by which an uncoupled test should pass its next look.
 WIDTH_TIME_CONSTANTS = 3.0  # A pulse lets the excursions' frequency settle for this many of their memories.
@@ -77,11 +80,14 @@ def _describe_excursions(
     channel: ChannelState, regression: RawRegression, limit: float, min_size: float
 ) -> _Scale:
     """Their frequency follows a push no faster than they come and go."""
-    memory, size = regression.measure_memory(limit), max(min_size, OCCUPANCY_FRACTION * limit)
+    memory, horizon = regression.measure_memory(limit), HORIZON_TRIALS * channel.trial_seconds
+    switching = regression.measure_switching(limit, max(round(horizon / channel.period_seconds), 1))
+    rare_fraction = min(RARE_SCORE * math.sqrt(switching), MAX_RARE_FRACTION) if memory > 1 / 2 else 0.0
+    fraction = np.interp(switching / OCCUPANCY_FRACTION, (1 / 2, 1), (rare_fraction, 0.0))
+    size = max(min_size, max(OCCUPANCY_FRACTION, float(fraction)) * limit)
     time_constant = channel.period_seconds / max(-math.log(memory or 1e-300), 1 / RAMP_TRIALS)
     # The plain mean is the more precise for cycles and for independent outliers.
     views = [RawView(limit, x, time_constant, 0.0) for x in sorted({0.0, memory})]
-    horizon = HORIZON_TRIALS * channel.trial_seconds
     # A level that wanders settles in no pulse.
     width = horizon if time_constant > MAX_WIDTH_HORIZONS * horizon else WIDTH_TIME_CONSTANTS * time_constant
     return _Scale(size, (1 - memory) * size * (limit - size), width, views)

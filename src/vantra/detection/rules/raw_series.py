@@ -19,8 +19,6 @@ from vantra.experiment.lag import FloatArray
 # An excursion, and the smallest effect to exclude, is this multiple of `min_effect`: 10 noise units.
 # A first look then has four times the precision that it needs, so ordinary noise costs nothing.
 EXCURSION_MULTIPLE = 5.0
-# Excursions can inflate the noise unit, so the noise between them counts instead, down to this multiple.
-MIN_EXCURSION_MULTIPLE = 0.5
 SCALE_RATIO = 4.0  # Between the scales at which the readings are clipped.
 MAX_SCALE_COUNT = 3
 # Another loop explains this many of the standard deviations that it adds, and this fraction of its response.
@@ -103,8 +101,9 @@ def _compute_min_excursion(
         and scale > channel.model.sensor.quantum
     )
     if has_noise and not channel.configuration.min_effect_absolute:
+        # Excursions can inflate the noise unit, so the noise between them counts instead.
         quiet_size = EXCURSION_MULTIPLE * channel.settings.min_effect * scale
-        size = min(max(quiet_size, MIN_EXCURSION_MULTIPLE * channel.min_effect * (not is_counter)), size)
+        size = min(max(quiet_size, channel.min_effect * (not is_counter)), size)
     return size, max(size, channel.min_effect, 2 * EXCURSION_MULTIPLE * scale)
 
 

@@ -125,6 +125,12 @@ class RawRegression:
         squares = np.nansum(_center_rows(values) ** 2)
         return max(1 - float(np.nansum(np.diff(values) ** 2) / (2 * squares + 1e-30)), 0.0)
 
+    def measure_switching(self, limit: float, reading_count: int) -> float:
+        """Return the mean squared change over `reading_count` readings, relative to that of one excursion."""
+        values = self._values.clip(-limit, limit) / limit
+        squares = (values[:, reading_count:] - values[:, :-reading_count]) ** 2
+        return float(np.nansum(squares) / max(np.isfinite(squares).sum(), 1))
+
     def measure_rise(self, test: int) -> RawSize | None:
         """Return the mean change over the test's long pulses, which assumes no shape; None without enough."""
         pulses = []
