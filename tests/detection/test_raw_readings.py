@@ -66,11 +66,12 @@ def test_paired_train_has_one_pulse_and_one_neutral_phase_in_each_cell():
     )
 
 
-def test_open_pair_names_the_rule_that_keeps_it_open():
-    sweep = build_sweep(Compressor(gain=0), 0)
-    assert sweep.run_until(
-        lambda: (x := sweep.states["b"].estimates.get("a")) and "raw_readings" in x.open_rules
-    )
+def test_open_pair_names_the_rules_that_keep_it_open():
+    sweep, labels = build_sweep(Compressor(), 0), set()
+    while "confirmation" not in labels and (plan := sweep.plan_round()):
+        sweep.analyze_holds(sweep.execute_round(plan))
+        labels.update(x for estimate in sweep.states["b"].estimates.values() for x in estimate.open_rules)
+    assert {"mean", "raw_readings", "confirmation"} <= labels
 
 
 def test_uncoupled_sender_of_cycling_equipment_is_cleared():

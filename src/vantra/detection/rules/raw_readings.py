@@ -81,7 +81,10 @@ def _describe_excursions(
 ) -> _Scale:
     """Their frequency follows a push no faster than they come and go."""
     memory, horizon = regression.measure_memory(limit), HORIZON_TRIALS * channel.trial_seconds
-    switching = regression.measure_switching(limit, max(round(horizon / channel.period_seconds), 1))
+    # A cycle cancels in the change over its period, so two intervals are tried.
+    switching = max(
+        regression.measure_switching(limit, math.ceil(horizon / x / channel.period_seconds)) for x in (1, 2)
+    )
     rare_fraction = min(RARE_SCORE * math.sqrt(switching), MAX_RARE_FRACTION) if memory > 1 / 2 else 0.0
     fraction = np.interp(switching / OCCUPANCY_FRACTION, (1 / 2, 1), (rare_fraction, 0.0))
     size = max(min_size, max(OCCUPANCY_FRACTION, float(fraction)) * limit)
