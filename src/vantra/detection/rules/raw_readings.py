@@ -31,7 +31,7 @@ from vantra.experiment.rule_ids import RuleId
 # Of excursions far above the noise, a clearance excludes that the push adds or removes this fraction of the
 # readings. A smaller one would take days on a channel that switches every few minutes.
 OCCUPANCY_FRACTION = 0.2
-# A push would have to triple the frequency of rarer shifts or bursts to add that fraction. Instead, it must not
+# A push would have to triple the frequency of rarer shifts or bursts to add that much. Instead, it must not
 # move the level by this multiple of its usual change, which takes about one look, or by most of an excursion.
 RARE_SCORE, MAX_RARE_FRACTION = 4.0, 0.75
 MISS_SHARE = 0.25  # Of the miss rate, at each look. Repeated looks spend the rest.
