@@ -89,6 +89,8 @@ def test_loop_inherits_the_couplings_of_the_one_that_it_replaces(is_rolling, old
         assert list(await harness.read_verdicts()) == [pair]
         inherited = (await harness.call_service("maps.get_pair", *pair)).verdict
         assert (inherited.is_outdated, inherited.effect) == (True, original.effect)
-        await asyncio.sleep(2 * DAY)  # Only evidence from the coupling's time of day resolves it.
+        await asyncio.sleep(HOUR)
+        (batch,) = await list_batches(harness)
+        await harness.finish_sweep(batch)  # Only evidence from the coupling's time of day resolves it.
         measured = (await harness.call_service("maps.get_pair", *pair)).verdict
         assert (measured.coupled, measured.is_outdated) == (False, False)

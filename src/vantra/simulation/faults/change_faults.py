@@ -22,6 +22,8 @@ MIN_LOOP_COUNT = 3  # No removal goes below this, so that pairs remain.
 FAILOVER_SECONDS = 120.0  # A simulated failover ends within this time.
 TRANSACTION_SECONDS = 0.01
 MAX_TUNER_DELAY_SECONDS = 300.0  # From the request that adds or evicts a loop to its tuner's start or end.
+# Quarantines are released after the last change, and until then they may prevent every train.
+STEP_TIMEOUT_SECONDS = 3 * 3600.0
 _MESSAGE_TRIGGERS = ("Assignment", "AcquireLease", "LeaseGranted", "RenewLease", "ReleaseLease")
 _STOPPING_KINDS = (Kind.PAUSE, Kind.CRASH, Kind.PARTITION)
 
@@ -58,7 +60,10 @@ class ChangeFaults:
     async def _wait_for_step(self, step: Step) -> str | None:
         """Return the loop that has reached it."""
         triggers = {Step.ANALYSIS: "SubmitObservation", Step.MESSAGE: self._rng.choice(_MESSAGE_TRIGGERS)}
+        deadline = self._deployment.event_loop.now + STEP_TIMEOUT_SECONDS
         while loop_id := await self._injector.wait_for_trigger(triggers.get(step, PUSH_TRIGGER)):
+            if self._deployment.event_loop.now > deadline:
+                return None
             grants = [grant for (sender, _), grant in self._history.grants.items() if sender == loop_id]
             if step is not Step.TRAIN or grants[-1].experiment.train:
                 break
