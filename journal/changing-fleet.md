@@ -34,6 +34,11 @@ Only the chosen options were built, unless a figure is given.
 - **A changed loop's logs can be dropped with its experiments.** Its neighbours then counted it as an unobserved explorer, and never finished their calibration.
 - **A pending change of the settings can carry the list of resources.** When it took effect after a later update, it brought removed resources back.
 - **A worker learns of a new guardrail through its watch.** With a stalled watch it granted a push that the guardrail did not know. Grants now compare the head in that case.
+- **The other nodes can leave a sweep's opening to the leader once the fleet changes.** At 40,000 loops and 1.2 changes a second that was always, and the opening
+  took 8 minutes instead of one. All nodes now open it with one version, and later versions are reconciled afterwards, also by all nodes.
+- **A node can serve many reconciliation requests at once.** Their threads starved its event loop: at 4,000 loops a change took 25 s at p99, and 0.33 s with one request at a time.
+- **An analysis can wait for its receiver's reconciliation where it runs.** It kept other receivers' slots, and its timeout marked a healthy node as failed.
+- **A digest of the whole loop recognizes a stale file.** It missed a file that also had an edit of its own in that loop. Each replaced value now has a digest.
 
 ## Sweeps under churn
 
@@ -45,9 +50,10 @@ Only the chosen options were built, unless a figure is given.
 | 502 | 102 | 899; 915 | 0.98 | 29.4; 30.5 | 0.96 |
 | 503 | 143 | 809; 910 | 0.89 | 28.7; 32.1 | 0.89 |
 | 504, with `--faults` | 147 | 966; 1,088 | 0.89 | 38.3; 50.1 | 0.76 |
+| 505, from `vantra scenario generate`, also with `--burst-loops 20 --short-lived-per-hour 2` | | 631; 896 | 0.70 | 21.6; 31.2 | 0.69 |
 
 The target was a ratio of at most 1.3. No run had a violation, and the runs with churn had a recall of 1 and no false detection.
-The ratios are below 1 because a quarter of the loops leave: 2,774 to 3,794 pairs last through the sweep, of over 5,000. So a lasting pair costs
+The ratios are below 1 because a quarter of the loops leave: 2,518 to 3,794 pairs last through the sweep, of over 5,000. So a lasting pair costs
 more than in the frozen fleet, and the new loops' pairs are still to be measured in a batch.
 
 ## One change at 40,000 loops
@@ -62,6 +68,8 @@ more than in the frozen fleet, and the new loops' pairs are still to be measured
 
 ## What remains
 
-- One join rewrites about 60 receivers on the leader, so at 10 changes a second reconciliation falls behind. The partitions' owners should share it.
+- One join rewrites about 60 receivers, and every partition waits for the whole pass. It should wait only for its own receivers, and a join that opens no pair could be applied at the next analysis.
 - Workers load the whole fleet, and an analysis process gets a whole fleet for each version. Deltas name their loops, so a worker could filter them by partition.
+- Credentials have no owner. The design is an `owner` in the signed principal, routes that refuse it unless they declare a filter, and checks against the fleet version of the map that is read.
+  A team would need an operator for a new guardrail or membership on a resource of other owners. `replaces` must then name a loop of the same owner, and shared reads must be keyed by owner.
 - The map's caches are keyed by the fleet's version, and the tombstones of removed receivers are never deleted.

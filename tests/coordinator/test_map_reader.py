@@ -198,7 +198,8 @@ async def test_matrix_does_not_attribute_a_coupling_to_another_shared_resource(n
 
 
 async def test_export_is_complete_with_a_small_buffer_and_releases_it_when_abandoned(nodes):
-    await replace_fleet(nodes[0], build_fleet([build_loop(f"r{index}") for index in range(600)]))
+    loop_ids = [*"abcde", *(f"r{index}" for index in range(600))]
+    await replace_fleet(nodes[0], build_fleet(list(map(build_loop, loop_ids))))
     for index in range(600):
         await save_row(nodes[0], f"r{index}", *(build_verdict(x, f"r{index}", 0.0) for x in "abcde"))
     exporter, snapshot = MapExporter(nodes[0].store, 10_000), await nodes[0].snapshots.open_map(None)
@@ -223,7 +224,7 @@ async def test_read_does_not_share_a_store_request_that_was_sent_before_it_began
 @pytest.mark.parametrize("export_format", ["csv", "jsonl"])
 async def test_child_processes_export_the_same_bytes_as_the_worker(nodes, export_format):
     receivers, repository = [f"r{index}" for index in range(400)], nodes[0].receivers
-    await replace_fleet(nodes[0], build_fleet(list(map(build_loop, receivers))))
+    await replace_fleet(nodes[0], build_fleet(list(map(build_loop, ["a", *receivers]))))
     for receiver in receivers:
         bounds = {random.Random(1).randbytes(2 * CHUNK_BYTES if receiver == "r200" else 10).hex(): ()}
         state = replace(build_state(receiver, [build_verdict("a", receiver, 0.0)]), undecided_bounds=bounds)
@@ -237,7 +238,7 @@ async def test_child_processes_export_the_same_bytes_as_the_worker(nodes, export
                 )
             ]
         )
-        for count in (0, 401)
+        for count in (0, 402)
     ]
     assert pooled == inline
     assert pooled.count(b"\n") == 400 + (export_format == "csv")
