@@ -55,6 +55,7 @@ REFINEMENT_PULSE_COUNT = 16
 MIN_REFINEMENT_PULSE_COUNT = 6
 # A short pulse costs a thirtieth of a sustained hold, so it is worth locating a limit twice as precisely.
 PULSE_LOSS_FACTOR = 0.5
+MAX_CORRECTED_UNIT_FRACTION = 0.6  # Three standard errors of one sustained hold's estimate below 1.
 MIN_PULSE_GAIN = 6.0  # The expected reduction of a limit's variance, in squared levels.
 # A corner gets the first number of pulses, and each further one while its check is ambiguous.
 CHECK_PULSE_COUNTS = (2, 6, 14)
@@ -132,6 +133,31 @@ def _build_prior(case: Case, target: Target, side: Direction) -> Prior:
     return Prior(size, 0.9 / len(probes[effect]), level, effect.effect / target.tolerance, error)
 
 
+def _measure_noise(target: Target, recordings: Iterable[Recording]) -> float:
+    """Second differences leave out a transient, and their median the edges of a sustained push."""
+    parts = [np.diff(x.series[target.channel.id].values, 2) for x in recordings]
+    changes = np.abs(np.concatenate([np.empty(0), *parts]))
+    return float(np.median(changes)) / MEDIAN_DEVIATION / math.sqrt(6) if len(changes) else 0.0
+
+
+def _correct_noise_unit(case: Case, target: Target, recordings: Sequence[Recording]) -> Target:
+    """The noise unit behind a provisional verdict rests on few readings, and so does a default tolerance."""
+    summary, channel = target.summary, target.channel
+    if not any(x.receiver == target.receiver and x.is_provisional for x in case.verdicts):
+        return target
+    sustained = [
+        x for x in recordings if x.is_sustained and x.receiver == target.receiver and channel.id in x.series
+    ]
+    unit = _measure_noise(target, sustained[:1])  # A later hold must not change the earlier steps again.
+    if not 0 < unit < MAX_CORRECTED_UNIT_FRACTION * summary.noise_unit:
+        return target
+    min_effect = channel.min_effect_absolute or summary.min_effect * unit / summary.noise_unit
+    return target._replace(
+        summary=summary._replace(noise_unit=unit, min_effect=min_effect),
+        tolerance=min_effect if target.tolerance == summary.min_effect else target.tolerance,
+    )
+
+
 class Assessment:
     """`requests` are alternatives, the most urgent first. Without any, the diagnosis is complete."""
 
@@ -147,11 +173,13 @@ class Assessment:
 
         Successive assessments of one diagnosis may share `fits`, which changes no result.
         """
-        self.case = case
+        recordings = sorted(recordings, key=lambda x: x.tokens)
+        targets = [_correct_noise_unit(case, x, recordings) for x in case.targets]
+        self.case = case = Case(case.sender, case.verdicts, targets, case.tolerances)
         self.max_level = math.floor(MAX_LEVEL * amplitude)
         self.requests: list[PushRequest] = []
         self._raw_recordings = {(x.receiver, x.tokens[0]): x for x in recordings}
-        self._recordings = remove_error_codes(case.targets, sorted(recordings, key=lambda x: x.tokens))
+        self._recordings = remove_error_codes(case.targets, recordings)
         self._abandoned = abandoned
         self._fits = fits or FitCache()
         self._split_recordings: dict[Target, list[SplitRecording]] = {}
@@ -206,11 +234,7 @@ class Assessment:
     def measure_noise_unit(self, target: Target) -> float:
         """Return the sweep's unit, or more if a neighbor that could not hold has moved the channel."""
         recordings = (x for x in self._list_recordings(target) if x.is_sustained and target.neighbors)
-        # Second differences leave out a transient, and their median the edges.
-        parts = [np.diff(x.series[target.channel.id].values, 2) for x in recordings]
-        changes = np.abs(np.concatenate([np.empty(0), *parts]))
-        unit = float(np.median(changes)) / MEDIAN_DEVIATION / math.sqrt(6) if len(changes) else 0.0
-        return max(unit, target.summary.noise_unit)
+        return max(_measure_noise(target, recordings), target.summary.noise_unit)
 
     def list_tokens(self) -> tuple[int, ...]:
         return tuple(sorted({token for recording in self._recordings for token in recording.tokens}))
