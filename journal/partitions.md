@@ -29,7 +29,7 @@ It reports every coupling from half of `min_effect` on, and each needs a train w
 METIS, through `pymetis`, has wheels and takes vertex and edge weights. Its vertices are the locks, of which there are a seventh as many as loops, and an edge counts the loops that have both.
 networkx has no balanced cut into many parts. The stored assignment is by resource, because one by loop would change with every fleet change.
 
-A first default of 0.1 for `max_cut_fraction` was a guess. A cut of 5% of the pairs already costs 5% to 8% of the held time, and annealing saves 4% with the
+A first default of 0.1 for `max_cut_fraction` was a guess. A cut of 5% of the pairs already costs 5% to 14% of the held time, and annealing saves 4% with the
 scripted detector and 8.5% in a prototype with the real one. So the default is 0.05. Generated fleets have 1% at 5,000 loops a partition.
 
 **The annealing budget stays as it was.** The plan was to raise it in proportion to the partition, but the first few passes bring most of the gain. At 5,000 loops
@@ -81,6 +81,30 @@ the two fleets cost 4.8% and 6.8% more than with one planner instead of 1.5% and
 
 **Borders cost duration more than held time.** A loop at the edge of a border works only half of the time, and a sweep ends with its slowest resource. A fleet that needs
 most of its week with one planner could miss the deadline because of a cut. It can raise `partition_loop_count`, but nothing does that automatically.
+
+## Results
+
+At 40,000 loops, eight partitions held each loop for 9.82 hours, one planner for 9.89, and eight fleets of 400 loops for 8.93 to 11.00, with a mean of 9.83. So the
+target of at most 15% above 400 loops is met with the scripted detector, but one planner met it too. The expected 4% from annealing mostly went into the borders, or
+the single planner already anneals its sparse later rounds; that was not separated. The sweep took 63 hours instead of 48, and all plans took 404 CPU-seconds instead of 248.
+What partitions gain at this size is a longest plan of 3.6 s instead of 25, and rounds that do not end together.
+
+The real detector pays more for a border. Two fleets of 800 loops, each cut in two, held 8.3% and 13.6% longer, and took 33 and 50 hours instead of 23 and 21.
+Washouts were half or more of the excess: 840 and 927 loop-hours instead of 648 and 672. Probably a sender repeats its washout for the receivers that another partition had reserved, so
+deferring it as trains are deferred is the next thing to try. The run of 50 hours had requests for a time of day, which can cost a day, but its duration was not traced.
+
+On three real nodes with etcd, a ring of 24 loops in three partitions was mapped without a violation while the leader's node was killed.
+
+## Changes that are faster than a plan
+
+At 40,000 loops with 1.2 changes a second, only one of eight partitions planned a round in 4.5 minutes. No test had shown it, because a computation takes no virtual time.
+With 10 s for each computation and between changes, a simulation had its first round after 800 s, and has it after 240 s without these three faults:
+
+- A runner took the demands of a later fleet version for stale ones, and waited for the next reconciliation to rebuild them. It now leaves them out of the round. This was the first guess, and fixing it alone did not help.
+- It recorded a loop that had left since its version as absent. That counted as a return, which restarts the driver's step and discards all plans in progress.
+- Each step reset the start times, so only the first partition started.
+
+The large run has not been repeated. A real return still restarts the step.
 
 ## Spreading the rounds
 
