@@ -70,6 +70,9 @@ Further cases, in one run each. None lost the quorum or a violation, and only th
 | A node is killed 2 s before the stop. | 0.06 | 1.3 |
 | A second storm on the two remaining nodes | 0.06 | 1.2 |
 | A third, while three more clusters ran on the same cores | 0.27 | 6.5 |
+| 3,000 loops on three resources, on cores shared with simulations | 0.16 | 2.6 |
+| 2,000 loops on 100 resources, and a node is killed 2 s before the stop, on shared cores too | 0.12 | 1.9 |
+| The case of the problem above: the stop comes 30 s after the first report. | 0.2 | not measured |
 
 Our first benchmark ran the agents in the process that measured the stop. With 2,000 of them it reported 1.5 s for a request that the node had answered in 0.1 s.
 
