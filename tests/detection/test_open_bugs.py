@@ -8,7 +8,7 @@ from tests.detection.response_plant import Response, ResponseSweep
 @pytest.mark.xfail(strict=True, reason="W5")
 def test_large_coupling_that_is_inactive_in_the_first_round_is_not_cleared():
     pairs, cleared_count = ["ab", "bc", "cd", "de", "ef", "fa"], 0
-    for seed in range(2):
+    for seed in range(8):
         sweep = ResponseSweep("abcdef", [], seed)
         sweep.run_rounds(1)
         sweep.plant.responses = [Response(x, 20) for x in pairs]
