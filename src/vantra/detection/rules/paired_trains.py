@@ -66,6 +66,10 @@ def request_latch_train(channel: ChannelState, test: int, is_confirmed: bool) ->
     is_untried = shape.fall.total_seconds > channel.max_hold_seconds and not tests["failure_count"][test]
     if not len(signs) or signs[0] >= is_untried:
         return None
+    # If the clearer opposite response returns at neutral, this level is probably its late release.
+    other = neighbor.shapes.get(int(opposites["probe"][0])) if opposites["score"][0] > score else None
+    if other and other.fall.total_seconds <= LASTING_TRIALS * channel.trial_seconds:
+        return None
     effect *= -math.expm1(-horizon / (shape.rise.time_constant or 1e-9))
     view = RawView(math.inf, 1.0, shape.rise.time_constant, shape.rise.delay)
     size = RawSize(effect, RELATIVE_ERROR * abs(effect), horizon + view.delay)

@@ -1,0 +1,56 @@
+# One rule on raw readings
+
+## Problem
+
+The model explains away level shifts, outliers, error codes and drift, and tests the rest. A push that changes only those was cleared: a thermostat's duty cycle, a
+relay with hysteresis, a tank. Each earlier fix added a guard for one shape. [docs/detection.md](../docs/detection.md) describes the rule that replaces that practice.
+
+## Results
+
+| benchmark | without the rule | with it |
+| --- | --- | --- |
+| Composed plants, held-out seeds 10000 to 10299: coupled, cleared | 72%, 11% | 84%, 5.3% |
+| The same: right sizes, hidden harms, false couplings | 80%, 4 | 75%, 3, 0 of 1,500 |
+| The same: held time | | 20% more |
+| `generate_scenario.py --loops 100`, seed 4102, loop-hours | 839 | 839 |
+| Varied fleet, seed 4203, loop-hours that the rule requests | | 3 of 1,853 |
+| 70 irregular responses from seed 41000: coupled, loop-hours | 70, 813 | 70, 862 |
+| 15 real traces, four loops, one seed, loop-hours | 132 | 196 |
+
+The composed plants were measured before the bound on rare excursions was relaxed, which cleared at least one development seed again. Of their 16 wrong clearances, 12
+have an integrator. The varied fleet's total was 1,594 at first, and the difference includes other changes. Seven real traces cost the same, and bursty disk and network
+traces about double. Their miss rate was not measured.
+
+## What failed
+
+| attempt | result |
+| --- | --- |
+| The rule decides from the first look | It broke about 20 tests of late releases and event rates, which the model sizes better. Its requests are now deferred until the model and the washouts have finished. |
+| A fifth of an excursion is excluded on every channel | Rare level shifts cost 6.6 hours per loop instead of 2.6, and real traces 223 instead of 196. |
+| Known neighbours' exploration counts as excursions | 49 loop-hours instead of 3 on the varied fleet. |
+| Trains are tested as if raw readings were independent | They rarely confirmed. Blocks of half a cell do. |
+| Trains of one probe for a level that stays | 9 of 16 relays and valves with backlash were confirmed. With alternating opposite probes, 12 of 12. |
+| Error codes are restored for the model after a raw response | They wrecked its noise unit. |
+| The coincidence guard's low threshold is removed | 740 loop-hours instead of 839, but two tests of irregular responses fail. It stays. Only the guard that required seven readings beside outliers was deleted. |
+
+## What remains
+
+- A change below a fifth of an excursion, or of up to three quarters of a rare one, is cleared. The verdict states that as `raw_effect`.
+- Sizes from raw readings and from paired trains are rough. A paired confirmation has listed only the helpful probe.
+- The uncoupled senders of a counter often end as `unknown_lag`.
+
+## Plan for the other guards
+
+Each step keeps the benchmarks above, and adds a test that fails without the moved rule.
+
+1. Difference counters at ingestion, by a channel kind. That decides their uncoupled senders and removes `is_counter` from the rule. Then examine the integrators that
+   are still cleared.
+2. Let `write_results` take several results per test, with the largest request winning. `rules/combination.py` is to be the only writer of `cleared`, `deficit` and `rule_id`.
+3. Split `clearing.decide_tests` along its `causes` table, which already has one mask for each of mean, delay, variance, event rate and recurrence. Start with
+   recurrence, whose `assess_looks` is pure. Mean and delay share the lag family, so they move last and together.
+4. Add `Undecidable` to the interface with the first rule that needs it, and move `unknown_lag` and the reasons of `_explain_exhaustion` to their rules.
+5. Move release (`washout.py`) and calibration. They are by pair and by channel, so the combination has to expand them to tests.
+6. Replace the coincidence guard with a view of the raw rule that counts events. It must pass the two irregular tests, and would save about 12% of a sweep.
+
+Caching segment fits saves less than their 83% of repeats suggests. In 372 analyses of 30 loops they took 10% of the time, against 20% for `record_washouts`, 16% for
+`measure_tests`, 6% each for `has_gain_changed` and coincidences, and 4% for this rule.
