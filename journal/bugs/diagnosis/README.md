@@ -24,6 +24,7 @@ The [journal's index](../../README.md#open) lists the open ones.
 | [second_diagnosis_drops_retained_harm](second_diagnosis_drops_retained_harm.md) | The second diagnosis after a channel's removal dropped the limit of that channel |
 | [slightly_weaker_harm_gives_complete_limit](slightly_weaker_harm_gives_complete_limit.md) | A harm that was less than a quarter weaker during the diagnosis gave a complete limit |
 | [slow_harm_on_helpful_side](slow_harm_on_helpful_side.md) | A slow harm was missed on a side whose short pulses help |
+| [spikes_collapse_complete_limit](spikes_collapse_complete_limit.md) | Unrelated spikes shrank a complete range, and a harm of rare spikes lay inside one |
 | [spread_collapses_mean_limit](spread_collapses_mean_limit.md) | The spread of far pushes narrowed the limit of the mean to nothing |
 | [trials_beyond_neutral_count_as_harmless](trials_beyond_neutral_count_as_harmless.md) | Trials beyond a `neutral` that equals an extreme counted as harmless |
 | [U3](U3.md) | "Diagnose pair" silently replaced a tolerance |

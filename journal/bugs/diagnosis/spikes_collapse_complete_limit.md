@@ -1,7 +1,5 @@
 # Unrelated spikes shrink a complete range to almost nothing
 
-Status: open
-
 **Found by** an independent test of verdicts and limits. A sender harms its receiver only above 0.4, and 2% of the readings have an unrelated spike of 200 to 900 noise units.
 
 **How often.** In 20 diagnoses of `tests/diagnosis/response_model.py` (seeds 0, 100, ..., 1900), one complete range was 0 to 0, another was -0.35 to 0.4, and 18 were incomplete. The right range is -1 to 0.4.
@@ -21,9 +19,10 @@ The rule that a tolerance below a quarter of the noise is `inconclusive` uses th
 
 Both can widen a limit over a real harm, so neither was kept. The collapse costs range, but does no harm.
 
-**Also open: the unsafe twin.** Short pulses often see none of a sender's own rare spikes. A spike in a sustained check raises its error along with its estimate, so the check can pass.
+**The unsafe twin.** Short pulses often see none of a sender's own rare spikes. A spike in a sustained check raises its error along with its estimate, so the check can pass.
 With the real harm alone, 12 of 20 limits were complete at 0.4, and the other 8 incomplete. The model's verdict has only the effect on the mean; one with a spread was not tried.
 
-**What a fix needs.** Spike rates as a quantity of their own. At this size, one tolerance is 0.36% of the readings, so telling 2% from 2.36% takes thousands of readings a level.
+**Fix.** Spikes leave the fit, as in the first attempt, but their rate is then a quantity of its own, with a posterior over the levels and with further holds until it is bounded
+([design and results](../../raw-limit-check.md)). At this size, one tolerance is 0.36% of the readings, so with unrelated spikes the result is mostly `inconclusive`, with the right range.
 
-**Tests.** Both tests in `tests/diagnosis/test_open_limits.py` are expected to fail.
+**Tests.** `tests/diagnosis/test_raw_check.py`.
