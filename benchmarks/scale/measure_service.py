@@ -62,6 +62,8 @@ async def run_reader(
                     await client.get(arguments.path, id=loop_id)
                     break
                 except ApiError as error:
+                    if error.code == "not_found":  # The loop has left the fleet.
+                        break
                     if error.code not in ("unavailable", "too_many_requests"):
                         raise
                     await asyncio.sleep(RETRY_SECONDS)
