@@ -99,6 +99,8 @@ def test_retest_replaces_only_its_pairs(lag_seconds):
 def reopen_cleared_pair(score):
     """Return the state that clears "b", its index, and the decisions after its tests have reached `score`."""
     sweep = ChangingSweep(build_scenario("abc", [build_coupling("ca", 3)]), 0)
+    # A channel keeps its cleared tests only while another pair is open.
+    sweep.constraints["c"] = LoopConstraint(can_send=False)
     assert sweep.run_until(lambda: any(x.sender == "b" for x in sweep.states["a"].verdicts))
     cleared = sweep.states["a"]
     ledger = Ledger(sweep.topology, cleared)

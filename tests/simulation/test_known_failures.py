@@ -147,8 +147,7 @@ def test_short_reference_windows_keep_the_false_alarm_rate(max_lag_seconds):
     loops = create_loops([f"loop-{index}" for index in range(10)], max_lag_seconds)
     scenario = create_scenario(loops, [], ChannelModel(1.0, tail_df=3), max_hold_seconds=300)
     result = run_faults(scenario=scenario)
-    # The cap is too short to rule out an effect with an unknown lag.
-    assert list_failed_checks(result) == ([] if max_lag_seconds == 0 else ["pairs_without_verdict"])
+    assert result.violations == []
     assert not exceeds_rate(result.score.false_detections, result.score.uncoupled_pairs, 0.001)
 
 
