@@ -23,6 +23,7 @@ _DIVISORS = np.arange(1.0, 201.0)[:, None]
 # An error count rests at 0 and a success ratio at 1. Each has the direction in which events move it.
 BOUNDS = ((0.0, 1), (1.0, -1))
 MIN_CHANGE_RATIO = 8.0  # Of the median change to the smallest. One change of noise in 15 is that small.
+MAX_QUANTUM_RATIO = 100.0  # To a hold's range. A larger quantum was the gap between two error codes.
 MAX_RELATIVE_RANGE = 1e3  # Of the median value. A wider range is that of a glitch.
 MIN_SPONTANEOUS_COUNT = 2  # Of `Sensor.isolated_values`, from which a value is an error code.
 
@@ -127,7 +128,8 @@ def update_resolution(sensor: Sensor, values: FloatArray) -> None:
     if len(gaps) < 1 or len(gaps) + 3 > len(values):
         return
     if len(gaps) + 3 <= len(operating) and (len(gaps) > 3 * sensor.is_continuous or sensor.quantum):
-        quantum = sensor.quantum and find_lattice(np.append(gaps, sensor.quantum))
+        is_comparable = 0 < sensor.quantum < MAX_QUANTUM_RATIO * gaps.sum()
+        quantum = is_comparable and find_lattice(np.append(gaps, sensor.quantum))
         sensor.quantum = quantum or find_lattice(gaps)
         sensor.is_continuous |= not sensor.quantum and len(gaps) > 3
     if sensor.quantum:
