@@ -133,6 +133,14 @@ async def test_schedule_options_keep_other_settings(run_command, tmp_path):
     assert policy["blackouts"] == [{"start": "08:00", "end": "18:00", "weekdays": []}]
 
 
+async def test_incident_reserve_is_a_fraction(run_command):
+    assert "20% of each budget" in await run_command("schedule", "set", "--incident-reserve-fraction", "0.2")
+    for text in ("20", "nan"):
+        output = await run_command("schedule", "set", "--incident-reserve-fraction", text, expected_code=2)
+        assert "must be from 0 to 1" in output
+    assert json.loads(await run_command("schedule", "show", "--json"))["incident_reserve_fraction"] == 0.2
+
+
 async def test_stop_reports_unconfirmed_loops_and_missing_quorum(server, run_command):
     arguments = ("stop", "--resource", "feed", "--reason", "leak\x1b[2J", "--wait", "0", "--json")
     result = json.loads(await run_command(*arguments, expected_code=4))

@@ -1,6 +1,7 @@
 """The text of the commands that read the map."""
 
 import asyncio
+import re
 
 import pytest
 from msgspec.structs import replace
@@ -25,6 +26,12 @@ def run_command(server):
         return " ".join(result.output.split())
 
     return run_command
+
+
+async def test_list_of_pairs_shows_the_age_of_each_verdict(run_command):
+    output = await run_command("pairs")
+    assert "REASON AGE" in output
+    assert len(re.findall(r" \d+ (?:s|min|h|d)\b", output)) == output.count("coupled") > 0
 
 
 async def test_commands_show_all_effects_bounds_and_possible_relays(run_command):
