@@ -13,7 +13,7 @@ from vantra.planning.rounds.demand import RoundDemand
 from vantra.planning.rounds.fleet import FleetArrays
 from vantra.planning.rounds.groups import group_requests
 from vantra.planning.rounds.jobs import shape_jobs
-from vantra.planning.rounds.request import RoundRequest
+from vantra.planning.rounds.request import LoopConstraint, RoundRequest
 from vantra.simulation.ideal_sweep import IdealSweep
 from vantra.simulation.signal_kinds import SIGNAL_KINDS, build_uniform_scenario
 
@@ -22,17 +22,19 @@ def create_sweep(loop_count):
     return IdealSweep(build_uniform_scenario(SIGNAL_KINDS["white"], Settings(), loop_count, 0, 1, 0), 0)
 
 
-def count_first_pulses(sweep, ledger):
+def count_first_pulses(sweep, ledger, **fields):
     """Return the pulse count of the job that serves the first request of "loop-0"."""
     demands = {"loop-0": summarize_demand(sweep.topology, sweep.states["loop-0"], ledger)}
     fleet = FleetArrays(sweep.topology)
-    demand = RoundDemand(fleet, RoundRequest(round_id=1, sweep_id=1, earliest_start=0.0, demands=demands))
+    demand = RoundDemand(
+        fleet, RoundRequest(round_id=1, sweep_id=1, earliest_start=0.0, demands=demands, **fields)
+    )
     keys = group_requests(fleet, demand, demand.requests)
     jobs, request_jobs = shape_jobs(fleet, demand, demand.requests, keys)
     return jobs.pulse_counts[request_jobs[0]]
 
 
-def count_planned_pulses(rule_id, look_count):
+def count_planned_pulses(rule_id, look_count, **fields):
     """Return the pulses of the next job for a test that `rule_id` keeps open after `look_count` looks."""
     sweep = create_sweep(8)
     sweep.analyze_holds(sweep.execute_round(sweep.plan_round()))
@@ -42,12 +44,17 @@ def count_planned_pulses(rule_id, look_count):
     channel.tests["deficit"][0] = 2.0
     looks = np.array([(0, 0, True)] * look_count, LOOK_DTYPE)
     channel.model.segments = [replace(channel.model.segments[0], looks=looks.tobytes())]
-    return count_first_pulses(sweep, ledger)
+    return count_first_pulses(sweep, ledger, **fields)
 
 
 def test_looks_double_only_for_a_rule_that_cannot_size_them():
     assert [count_planned_pulses(RuleId.EVENT_RATE, count) for count in (1, 2, 3, 4, 9)] == [1, 2, 4, 8, 8]
     assert count_planned_pulses(RuleId.MEAN, 9) == 1
+
+
+@pytest.mark.parametrize("fields", [{"was_interrupted": True}, {"remaining_pulses": 50}])
+def test_no_look_is_repeated_after_an_interruption_or_under_a_pulse_limit(fields):
+    assert count_planned_pulses(RuleId.EVENT_RATE, 9, constraints={"loop-1": LoopConstraint(**fields)}) == 1
 
 
 @pytest.mark.parametrize(("loop_count", "min_fraction", "max_fraction"), [(20, 0.35, 0.9), (200, 0.0, 0.3)])

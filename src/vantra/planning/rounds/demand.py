@@ -227,6 +227,7 @@ class RoundDemand:
         seconds = np.maximum(np.minimum(fleet.max_hold_seconds - slack, budgets) - margins, 0.0)
         self.cap_cells: IntArray = (seconds / fleet.cell_seconds + 1e-9).astype(np.int64) * is_available
         self.budget_cells = np.array([c.remaining_budget_seconds for c in constraints]) / fleet.cell_seconds
+        self.was_interrupted = np.array([c.was_interrupted for c in constraints], bool)
         self.round_cells = min(int(self.cap_cells.max(initial=0)), MAX_ROUND_CELLS)
         self.pulse_limits = np.array(
             [

@@ -15,7 +15,7 @@ from vantra.planning.rounds.arrays import (
     round_up,
     sort_distinct,
 )
-from vantra.planning.rounds.demand import PROBE_KEY_COUNT, Requests, RoundDemand
+from vantra.planning.rounds.demand import PROBE_KEY_COUNT, UNLIMITED_PULSES, Requests, RoundDemand
 from vantra.planning.rounds.fleet import FleetArrays
 from vantra.planning.rounds.pulses import choose_pulses
 
@@ -178,8 +178,11 @@ def _shape_blocks(
     widths = np.where(is_train, cell_widths, np.maximum(widths + ramps, 1))
     # A look is repeated for as long as it would take alone, so wider pulses for others repeat less often.
     repeats = requests.min_cell_counts * np.minimum((requests.cells + phases[blocks]) / widths[blocks], 1.0)
+    # Repeats only save rounds, so they neither spend limited pulses nor risk another interrupted hold.
+    repeats *= ~(demand.was_interrupted[requests.senders] | demand.was_interrupted[requests.receivers])
+    repeats *= limits.pulse_counts[blocks] == UNLIMITED_PULSES
     repeats = reduce_groups(np.maximum, blocks, repeats.astype(np.int64), np.zeros_like(counts))
-    counts = np.maximum(counts, np.minimum(repeats, limits.pulse_counts) * (counts > 0))
+    counts = np.maximum(counts, repeats * (counts > 0))
     counts = np.minimum(counts, ((limits.total_cells - phases) // widths + 1) // 2).clip(min=0)
     # A paired train needs a pulse and a neutral phase in each cell, and serves no other train's request.
     is_unpaired = (requests.cell_counts > 0) & ~requests.is_paired

@@ -56,7 +56,10 @@ class RoundPlanner:
         if plan is None and requests is not demand.requests:
             # The other requests would wait for work that is not feasible.
             requests = demand.requests.select_rows(mark_fitting_requests(fleet, demand, demand.requests))
-            return self._plan_requests(request, demand, requests, rng)
+            plan = self._plan_requests(request, demand, requests, rng)
+        if plan is None and (has_washout := (requests.washout_cells > 0) & (requests.cell_counts == 0)).any():
+            # A dwell time can widen a train until it fits only without the washout of the look that joins it.
+            plan = self._plan_requests(request, demand, requests.select_rows(~has_washout), rng)
         return plan
 
     def _plan_requests(

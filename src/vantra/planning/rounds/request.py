@@ -30,6 +30,7 @@ class LoopConstraint(msgspec.Struct, frozen=True):
     is_awaited: bool = False
     guardrail_margins: GuardrailMargins = GuardrailMargins()
     remaining_budget_seconds: float = math.inf  # For this hold and all later ones of the sweep.
+    was_interrupted: bool = False  # Its last hold ended early.
 
 
 class FalseAlarmFunds(msgspec.Struct, frozen=True):

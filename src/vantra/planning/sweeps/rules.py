@@ -145,6 +145,7 @@ class SweepRules:
                 remaining_pulses=self._limit_pulses(loop, account, now - status.skipped_seconds, conditions),
                 guardrail_margins=status.guardrail_margins.get(loop.id, GuardrailMargins()),
                 remaining_budget_seconds=budget_seconds,
+                was_interrupted=account.hold_failures.count > 0,
             )
             if conditions:
                 result.conditions[loop.id] = conditions
