@@ -56,3 +56,28 @@ Under a cap of 20 trials, a retest held for 13 of them. Its delayed responses be
 A retest that needs several holds now fills each, for its delay first. A longer reference alone did not help. Two of three seeds then finish; the third has a false own lag of 79 s, whose settling time leaves no room.
 
 Late in a sweep, a sender's washout no longer waited for its train, and under a cap of 42 trials neither then fitted a hold. Up to 8 of 182 pairs stayed open. Such a washout always waits now.
+
+## 400 loops
+
+Whole simulations of `generate_scenario.py` at c9e94eea, one run each. No run has a violation in `score_run.py`.
+
+| seeds 70201, 70202 and 70203 | held loop-hours | sweep hours |
+| --- | --- | --- |
+| The fair bound | 1,108; 1,103; 1,101 | 10.8; 9.8; 11.0 |
+| Frozen | 3,358; 3,098; 3,300 | 31.9; 27.4; 32.5 |
+| `--churn 0.01`, with 447, 482 and 515 changes, all applied | 3,170; 3,061; 2,993 | 29.4; 30.7; 32.7 |
+
+A third of the pairs leave during a changing sweep, so it costs about 1.45 times as much for each pair that remains.
+
+| seed 70201, frozen | loop-hours | |
+| --- | --- | --- |
+| First looks | 1,324 | |
+| Confirmations; sizing | 795; 102 | 780 of them are bystanders. |
+| Retests of the mean and of delays | 456 | |
+| Washouts | 261 | |
+| Event rates | 224 | |
+| Idle time and handovers | 119 | |
+| The rule on raw readings | 5 | |
+| Others | 72 | |
+
+Without the bystanders, the sweep would cost about 2,580, which is below the target of 2,800.

@@ -12,7 +12,7 @@ if TYPE_CHECKING:
     from vantra.agent.sync_agent import Agent
     from vantra.agent.trial import Trial
 
-__version__ = "0.4.0"
+__version__ = "0.5.0"
 __all__ = [
     "Actuation",
     "ActuatorFence",

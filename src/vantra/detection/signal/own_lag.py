@@ -33,6 +33,7 @@ NEIGHBOR_TIME_CONSTANT_TRIALS = (0.0, 1.0, 3.0, 9.0)
 VARIANCE_WINDOW = 7
 MAX_PASS_COUNT = 3
 MIN_SPARE_READING_COUNT = 10  # Beyond one for each pulse.
+MAX_QUANTUM_RATIO = 1e6  # To the range of the readings. No lag shows below it, and its square stays finite.
 MIN_RAMP_TRIALS = 1 / 6  # A shorter ramp is a step. It equals the shortest time constant of the search grid.
 
 
@@ -297,7 +298,7 @@ def learn_own_lag(
         if known.is_verified or known.is_absent or known.error < FINAL_ERROR or not is_visible:
             return known
     # Rounding is noise too, even if the readings do not flicker.
-    min_variance = (1 + PREWHITENING**2) * (quantum / size) ** 2 / 12
+    min_variance = (1 + PREWHITENING**2) * (min(quantum, MAX_QUANTUM_RATIO * size) / size) ** 2 / 12
     transients = _Transients(times, values, pulses, min_variance)
     fit = _fit_lag(transients, neighbor_pulses, trial_seconds)
     if fit.lag.delay > trial_seconds / 2 and _is_imitated(transients, fit, neighbor_pulses):
