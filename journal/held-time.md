@@ -66,6 +66,7 @@ Whole simulations of `generate_scenario.py` at c9e94eea, one run each. No run ha
 | The fair bound | 1,108; 1,103; 1,101 | 10.8; 9.8; 11.0 |
 | Frozen | 3,358; 3,098; 3,300 | 31.9; 27.4; 32.5 |
 | `--churn 0.01`, with 447, 482 and 515 changes, all applied | 3,170; 3,061; 2,993 | 29.4; 30.7; 32.7 |
+| Seed 70201 with `--churn 0.01 --faults`: 288 faults and 602 changes | 3,455 | 39.6 |
 
 A third of the pairs leave during a changing sweep, so it costs about 1.45 times as much for each pair that remains.
 

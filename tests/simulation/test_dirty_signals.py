@@ -60,13 +60,14 @@ def test_coupling_is_found_on_a_dirty_channel(fields):
 
 @pytest.mark.parametrize("kind", ["periodic", "burst", "step"])
 @pytest.mark.parametrize("max_lag_seconds", [0, None])
-def test_disturbance_is_not_reported_as_a_coupling(kind, max_lag_seconds):
+def test_disturbance_is_not_reported_as_a_coupling(request, kind, max_lag_seconds):
     scenario = create_scenario(create_loops("abc", max_lag_seconds))
     disturbance = Disturbance("water", kind, interval_seconds=120, amplitude=5, duration_seconds=60)
     score, couplings = simulate_sweep(replace_plant(scenario, disturbances=(disturbance,)))
-    # Under frequent steps, a third of the seeds leave a pair undecided as `unknown_lag`.
-    allowed = {"pairs_without_verdict"} if (kind, max_lag_seconds) == ("step", None) else set()
-    assert set(score.violations) <= allowed and couplings == [("a", "b")]
+    assert set(score.violations) <= {"pairs_without_verdict"} and couplings == [("a", "b")]
+    if (kind, max_lag_seconds) == ("step", None):
+        request.applymarker(pytest.mark.xfail(strict=True, reason="N6"))
+    assert score.violations == []
 
 
 def test_reactive_tuner_does_not_relay_a_coupling():
