@@ -28,8 +28,10 @@ detector's code, tests or design, and no block or range has changed since its fi
 | 112bd4b1, before the rule on raw readings | 0 to 299 | 218 | 57 | 25 | 3 | 313 of 372 | 38.1 | 45 |
 | Release 3c45936b | 10000 to 10299 | 215 | 52 | 33 | 4 | 276 of 347 | 38.9 | 36 |
 | 84a8d3c9, with that rule | 10000 to 10299 | 251 | 33 | 16 | 3 | 323 of 429 | 46.6 | 53 |
+| The same | 10000 to 10143 | 118 | 12 | 14 | 1 | 153 of 205 | 46.2 | 24 |
+| 5c516552, with later changes of the rule | 10000 to 10143 | 122 | 9 | 13 | 0 | 173 of 216 | 44.7 | 21 |
 
-No run had a false detection among its 1,500 uncoupled pairs. Seeds below 10000 are for debugging. The others were not used for it, and a later figure needs new ones once they are.
+No run had a false detection among its five uncoupled pairs for each plant. Seeds below 10000 are for debugging. The others were not used for it, and a later figure needs new ones once they are.
 
 The release, on seeds 10000 to 10299 (`docs/error-rates.md` has the current table):
 

@@ -45,8 +45,17 @@ other had 2.2 noise units. So `--changes` does not check the miss rate.
 
 Seed 1068 reported a short rest. A fenced actuator had rejected a write, so its agent ramped back without the token, and the plant
 recorded those 21 s as tuning between two holds. The agent's steps were within its limits. The check has no exemption for this.
-Seed 4015 found a defect: just after a removal, an export showed an outdated clearance of the removed sender as current.
+Seed 4015 found a defect: just after a removal, an export showed an outdated clearance of the removed sender as current (fixed in e9d55601).
 In seed 4138 an emergency stop stayed in force. The simulated operator had repeated its creation and release while the store lost messages, and the cause was not traced.
+
+## On a real cluster
+
+Four runs on three nodes with 8 to 12 loops (a0024c50 and ef2f066b) made 51 changes in pulses, trains, quarantines and failovers, at least 11 of them in trains.
+No push overlapped, and no verdict was wrong or contaminated. The runs produced only 147 verdicts, 5 of them coupled, so a rare defect would not have shown.
+One change was reported as lost, because the operator compared the text of a difference, in which 2 and 2.0 differ. It now compares values.
+
+Of 28 malformed or unusual requests, 24 were refused and changed nothing. Three removals of unknown ids were answered with 200, and a cycle of `replaces` was accepted.
+A stale file that also had an edit of its own silently reverted a newer change of that loop (fixed in 549a3c73). A late repeat of an addition adds a removed loop again.
 
 ## Bursts and short lives
 
