@@ -14,6 +14,7 @@ from scipy.optimize import least_squares
 
 from vantra.detection.signal.own_lag import (
     MAX_PULSE_COUNT,
+    MAX_QUANTUM_RATIO,
     MIN_QUALITY,
     NEIGHBOR_PENALTY,
     NEIGHBOR_TIME_CONSTANT_TRIALS,
@@ -321,7 +322,7 @@ def learn_own_shape(
     if len(times) < MIN_READING_COUNT or pulses[0, 0] >= times[-1] or not (size := np.ptp(values)):
         return known
     own, others = (x[x[:, 0] < times[-1]] / trial_seconds for x in (pulses, neighbor_pulses))
-    min_variance = (quantum / size) ** 2 / 12 + MIN_RELATIVE_DEVIATION**2
+    min_variance = (min(quantum, MAX_QUANTUM_RATIO * size) / size) ** 2 / 12 + MIN_RELATIVE_DEVIATION**2
     regression = _Regression(times / trial_seconds, (values - values[0]) / size, own, others, min_variance)
     lag, previous = known.lag or Lag(0.0), known.shape and _scale_time(known.shape, 1 / trial_seconds)
     result = _search_shapes(
