@@ -95,17 +95,9 @@ def list_couplings(verdicts):
     return sorted("".join(pair) for pair, verdict in verdicts.items() if verdict.coupled)
 
 
-@pytest.mark.xfail(strict=True, reason="ending_coupling_cleared")
-def test_coupling_that_ends_soon_after_its_first_look_is_not_cleared():
-    assert len(list_couplings(StrictSweep(build_timed_scenario((16.6, 0.6)), 0).run_rounds())) >= 4
-
-
-# With seed 3, the first sweep confirms the couplings that end. With most seeds, it clears some of them.
-@pytest.mark.parametrize(
-    ("active_hours", "seed"), [((16.6, 0.6), 3), ((23.9, 7.9), 0)], ids=["ends", "starts"]
-)
-def test_coupling_that_shows_near_the_edge_of_its_hours_is_confirmed_and_stays(active_hours, seed):
-    sweep = StrictSweep(build_timed_scenario(active_hours), seed)
+@pytest.mark.parametrize("active_hours", [(16.6, 0.6), (23.9, 7.9)], ids=["ends", "starts"])
+def test_coupling_that_shows_near_the_edge_of_its_hours_is_confirmed_and_stays(active_hours):
+    sweep = StrictSweep(build_timed_scenario(active_hours), 0)
     couplings = list_couplings(sweep.run_rounds())
     assert len(couplings) >= 4
     sweep.time = 7 * DAY_SECONDS + NOON

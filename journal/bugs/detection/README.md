@@ -11,6 +11,7 @@ The [journal's index](../../README.md#open) lists the open ones.
 | [delayed_source_voids_most_experiments](delayed_source_voids_most_experiments.md) | Most experiments were void on a channel whose samples arrive several trials late |
 | [delayed_timeouts_misreported](delayed_timeouts_misreported.md) | Timeouts that became frequent after a delay were cleared or sized at the timeout value |
 | [eight_parameters_cancel](eight_parameters_cancel.md) | With 8 or more parameters, four effects cancelled under every default probe |
+| [ending_coupling_cleared](ending_coupling_cleared.md) | A coupling whose active hours ended soon after its first look was cleared |
 | [finer_quantum_keeps_noise_unit](finer_quantum_keeps_noise_unit.md) | A quantum that proves finer leaves the noise unit at the coarser one |
 | [frequent_timeouts_cleared](frequent_timeouts_cleared.md) | A push that made timeouts 100 times as frequent was cleared |
 | [frozen_sensor_clears_coupling](frozen_sensor_clears_coupling.md) | A sensor that froze in one sweep cleared a coupling in the next |

@@ -22,6 +22,7 @@ from vantra.detection.inference.recurrence import (
     Look,
     LookAssessment,
     assess_looks,
+    find_corroborated_tests,
 )
 from vantra.detection.inference.screening import MIN_MARGIN_FRACTION
 from vantra.detection.signal.design import NO_INDEX
@@ -177,6 +178,7 @@ def assess_tests(
             )
         )
     miss_rate = 1 - channel.settings.detection_probability
+    corroborated_tests = find_corroborated_tests(looks, history.tests["sender"].tolist())
     return weights, {
         test: assess_looks(
             rows,
@@ -184,7 +186,7 @@ def assess_tests(
             history.previous_effects[test],
             sizes[test],
             miss_rate,
-            test in history.former_tests,
+            test in history.former_tests or test in corroborated_tests,
         )
         for test, rows in looks.items()
     }
