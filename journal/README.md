@@ -18,6 +18,7 @@ time; [docs/](../docs) has the current ones. An entry that a later one supersede
 | Scale | [40,000 loops](scale.md), [overload](overload.md), [latency while a node fails](failure-latency.md), [tail latency](etcd-latency.md), [bursts of grants](grant-bursts.md), [bursts of observations](observation-bursts.md), [memory](node-memory.md), [a million loops](million-loops.md), [40,000 and 100,000 loops](full-size.md), [partitions](partitions.md), [partitions on separate machines](full-size-partitions.md), [guardrail storms](guardrail-storms.md), [slow disks](slow-disks.md), [slow links](slow-links.md), [a limit on tests](test-count-limit.md) |
 | Simulation | [virtual time](virtual-time-simulation.md), [run time](simulation-speed.md), [real processes](live-plant.md) |
 | Fault tests | [fault schedules](fault-schedules.md), [tuner faults](tuner-faults.md), [the history checker](history-checker.md), [runs on unseen seeds](final-fault-runs.md), [the first release's runs](first-release-measurements.md) |
+| Independent checks | [partitions and the shared budget](independent-check-partitions-and-pool.md), [raw readings, guardrails and commands](independent-check-raw-readings.md) |
 
 ## Bugs
 
@@ -52,7 +53,6 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 | [small_gain_change_restarts_removed_alert](bugs/map/small_gain_change_restarts_removed_alert.md) | A small rise of the gain outdated a safe limit and restarted its alert |
 | [small_late_release_cleared](bugs/detection/small_late_release_cleared.md) | A late release below 10 noise units was cleared with a bound below its size |
 | [adjacent_codes_shrink_quantum](bugs/detection/adjacent_codes_shrink_quantum.md) | A hold of the codes -1 and 0 can shrink the quantum of a coarse sensor |
-| [ending_coupling_cleared](bugs/detection/ending_coupling_cleared.md) | A coupling whose active hours end soon after its first look can be cleared |
 | [raw_rule_preempts_late_release](bugs/detection/raw_rule_preempts_late_release.md) | Under a short cap, the raw rule can take a late release for another probe's response |
 | [stale_sample_overrides_unrecorded_write](bugs/agent/stale_sample_overrides_unrecorded_write.md) | A ramp back from a scraped sample can move a loop toward the push, over a write that nobody recorded |
 | [two_part_release_missized](bugs/detection/two_part_release_missized.md) | A push with an immediate part and a late release is sized beyond its error |

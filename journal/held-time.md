@@ -64,6 +64,7 @@ Whole simulations of `generate_scenario.py` at c9e94eea, one run each. No run ha
 | seeds 70201, 70202 and 70203 | held loop-hours | sweep hours |
 | --- | --- | --- |
 | The fair bound | 1,108; 1,103; 1,101 | 10.8; 9.8; 11.0 |
+| Release 0.4.0, frozen | 4,650; 4,289; 4,158 | 41.1; 36.5; 34.6 |
 | Frozen | 3,358; 3,098; 3,300 | 31.9; 27.4; 32.5 |
 | `--churn 0.01`, with 447, 482 and 515 changes, all applied | 3,170; 3,061; 2,993 | 29.4; 30.7; 32.7 |
 | Seed 70201 with `--churn 0.01 --faults`: 288 faults and 602 changes | 3,455 | 39.6 |
