@@ -8,7 +8,7 @@ Trains waited for their channel's screening, which is cheapest if everything fin
 ## Design
 
 `planning/rounds/rationing.py` compares each lock's open work with the time that the budgets, the held limit and the deadline leave. A first look
-counts four times, for what follows it. A lock that needs under half of its capacity is not rationed, so an unconstrained sweep has the same plans as before.
+counts four times, for what follows it. A lock that needs under half of its capacity is not rationed, so an unconstrained sweep keeps the cheapest order.
 Otherwise its capacity goes to the senders' requests by rank. Each receiver reports a priority per pair, so the planner still knows no rule.
 
 ## What each change gained
@@ -28,7 +28,9 @@ One run per cell, in virtual time. "100 loops" is `generate_scenario.py --loops 
 | --- | --- | --- |
 | 100 loops, `max_held_fraction` 0.3, deadline 48 h | 56 (2,965) | 137 (2,473) |
 | 80 loops on one feed (seed 5232; 213 couplings), deadline 27 h; half of those found by | 151 (4,664); hour 17 | 160 (4,170); hour 13 |
-| 24 loops on a real node, two sweeps | 0 to 3, and no more | 14, then 16 |
+| Another 100 loops (seed 5203; 123 couplings), budget 3.36 h, at 74581f1c | 2 (3,018) | 78 (505) |
+| A third plant of 24 loops, budget 1.7 h | | 8 of 17 |
+| 24 loops on a real node, two sweeps | 0 to 3, and no more | 14, then 16; with another seed 16 and 16 |
 
 ## Wrong guesses
 
@@ -49,7 +51,7 @@ A pair's priority is its verdict's sweep, so the oldest go first. The 24 loops s
 | A sweep that began 6.x days after the last found no budget within a day, and ended. | Week 7 used 4 of 80 loop-hours. | It waits for 3 days. |
 
 Afterwards, weeks 2 to 7 took 12 to 18 rounds, decided 338 to 511 of 552 pairs each, and confirmed 2 to 15 of the 17 couplings again. By week 3, 499 pairs had a verdict, by
-week 5 all but one, and by week 7 all.
+week 5 all but one, and by week 7 all. On a second plant, at 74581f1c, all had one after week 3.
 
 ## Left
 
