@@ -7,7 +7,7 @@ time; [docs/](../docs) has the current ones. An entry that a later one supersede
 | --- | --- |
 | Detection | [the test](cfar.md), [one model for screening](screening-model.md), [neighbours' curves](neighbor-curves.md), [a self-confirming noise scale](raw-scale.md), [deciding a test](test-decisions.md), [wrong clearances](wrong-clearances.md), [honest sizes](effect-sizes.md), [rare events and dead channels](idle-channels.md), [error codes](error-codes.md), [estimating a lag](lag-estimation.md), [other step responses](step-responses.md), [which push a verdict names](harmful-probe.md), [irregular responses](irregular-responses.md), [washouts](washouts.md), [the rule on raw readings](raw-readings-rule.md), [composed plants](composed-plants.md), [a shared false-alarm budget](false-alarm-pool.md) |
 | Detection, superseded | [lag bounds](lag-bound.md), [misses at `min_effect`](miss-rate.md), [the sender's phases](sender-phases.md) |
-| Cost of a sweep | [where the time goes](sweep-time.md), [held loop-hours](hold-cost.md), [planning rounds](round-planner.md), [cohorts and overloaded sweeps](round-cohorts.md), [where the held time goes](held-time.md), [the account](held-time-account.md), [sizing trains](sizing-trains.md), [couplings first](couplings-first.md), [costs before washouts](earlier-sweep-costs.md) |
+| Cost of a sweep | [where the time goes](sweep-time.md), [held loop-hours](hold-cost.md), [planning rounds](round-planner.md), [cohorts and overloaded sweeps](round-cohorts.md), [where the held time goes](held-time.md), [the account](held-time-account.md), [sizing trains](sizing-trains.md), [couplings first](couplings-first.md), [lock queues](lock-queues.md), [costs before washouts](earlier-sweep-costs.md) |
 | Running a sweep | [the driver](sweep-driver.md), [the deadline](sweep-deadline.md), [estimates](sweep-estimate.md), [the end under faults](sweep-tail.md), [open pairs](sweep-completion.md), [the expected end](sweep-forecast.md), [unfinished pairs and later sweeps](sweep-carry-over.md), [the time of day](sweep-time-of-day.md) |
 | A changing fleet | [changes by loop](changing-fleet.md), [surviving evidence](changing-evidence.md), [simulated changes](simulated-fleet-changes.md) |
 | Diagnosis and alerts | [diagnosis](diagnosis.md), [sustained checks](sustained-checks.md), [alerts across a failover](alerts.md), [stable alerts](stable-alerts.md), [limits and raw readings](raw-limit-check.md), [shared tolerances](shared-tolerances.md) |

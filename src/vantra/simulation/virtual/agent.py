@@ -50,7 +50,10 @@ class _BatchingDriver(Driver):
     def _schedule_timer(self, delay: float) -> asyncio.TimerHandle:
         machine = self._machine
         silent_seconds = machine.control_time - machine.context.now - TIMER_MARGIN_SECONDS
-        if delay >= silent_seconds or machine.reacts_to_samples:
+        # After a pause, a hold can outlast its plan until a read-back has verified its position.
+        move = machine.actuator.move
+        may_end_hold = move is not None and move.planned_end <= machine.context.now + delay
+        if delay >= silent_seconds or may_end_hold or machine.reacts_to_samples:
             return self.event_loop.call_later(delay, self._handle_timer)
         timer: asyncio.TimerHandle = self.process.schedule_silent_call(
             delay, self._handle_timer, silent_seconds
