@@ -67,6 +67,8 @@ Whole simulations of `generate_scenario.py` at c9e94eea, one run each. No run ha
 | Release 0.4.0, frozen | 4,650; 4,289; 4,158 | 41.1; 36.5; 34.6 |
 | Frozen | 3,358; 3,098; 3,300 | 31.9; 27.4; 32.5 |
 | `--churn 0.01`, with 447, 482 and 515 changes, all applied | 3,170; 3,061; 2,993 | 29.4; 30.7; 32.7 |
+| Frozen, again at 41dfd9c0 | 3,275; 3,103; 3,242 | 32.0; 30.1; 31.7 |
+| `--churn 0.01`, again at 41dfd9c0 | 3,135; 3,029; 3,002 | 28.8; 28.2; 31.1 |
 | Seed 70201 with `--churn 0.01 --faults`: 288 faults and 602 changes | 3,455 | 39.6 |
 
 A third of the pairs leave during a changing sweep, so it costs about 1.45 times as much for each pair that remains.
