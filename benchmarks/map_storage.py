@@ -26,8 +26,8 @@ from vantra.cluster.local import LocalCluster
 from vantra.coordinator.node import Coordinator
 from vantra.detection.analysis import compile_detector
 from vantra.detection.ledger import Ledger
+from vantra.detection.model.responses import LagRange
 from vantra.detection.receiver import summarize_demand
-from vantra.detection.signal.responses import LagRange
 from vantra.planning.rounds.planner import compile_planner
 from vantra.protocol.verdicts import Verdict
 from vantra.protocol.views import CouplingFilter

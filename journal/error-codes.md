@@ -7,7 +7,7 @@ A limit on the size of a change had been [rejected](idle-channels.md), because r
 
 ## Decision
 
-Real spikes carry noise, and a code repeats exactly. But so does a trip or a saturation, which is a coupling. There are two stages (`signal/error_codes.py`):
+Real spikes carry noise, and a code repeats exactly. But so does a trip or a saturation, which is a coupling. There are two stages (`readings/error_codes.py`):
 
 1. A value with abrupt runs, more of them than its surroundings explain, is *isolated*. It stays out of the noise unit, and its readings remain.
 2. After two runs that no pulse and no exploration can have caused, it is an *error code*, and is dropped from the stored readings too.

@@ -20,7 +20,7 @@ owns 23 false detections and used 0 or 1 of them. The budget was there, but in t
 
 | quantity | where it is saved | code |
 | --- | --- | --- |
-| A pair's own budget, the receiver's pool and its debt | With the receiver's verdicts, in etcd | `detection/inference/budget.py` |
+| A pair's own budget, the receiver's pool and its debt | With the receiver's verdicts, in etcd | `detection/confirmation/budget.py` |
 | `granted`: the grants of all holds that the receiver has analyzed | The same transaction, which also sets `last_round_id` and the demand | `detection/analysis.py` |
 | A grant, by receiver and sender | `Hold.false_alarm_grants`, in the plan | `planning/rounds/false_alarms.py` |
 | A round's charge | The plan, and then the ledger entry that atomically replaces it | `planning/sweeps/false_alarm_pool.py` |

@@ -27,7 +27,7 @@ They had no network partition, no relaying tuner and no slow response.
 
 ## The shared budget
 
-The argument was compared with the code. In addition, 1,500 random histories of 400 steps drove `FalseAlarmPool` and `detection/inference/budget.py` with concurrent rounds,
+The argument was compared with the code. In addition, 1,500 random histories of 400 steps drove `FalseAlarmPool` and `detection/confirmation/budget.py` with concurrent rounds,
 failed saves, unanalyzed holds, repeated finishes, stale demands, failovers and departures. The lost grants never exceeded what cleared pairs had supplied.
 
 If a departure also resets `last_round_id`, 3 of those histories overspend, by up to 13%, because a hold then adds its grant to `granted` twice.

@@ -11,7 +11,7 @@ and the next pass confirmed the scale. The noise unit came out 12 to 500 times t
 
 ## Design
 
-Changes that span no edge, taken while every neighbour holds, need no fit. Their median bounds the scale (`inference/raw_scale.py`).
+Changes that span no edge, taken while every neighbour holds, need no fit. Their median bounds the scale (`model/raw_scale.py`).
 
 The fleets below have 2 to 4 loops, half or all of the pairs coupled at 2 to 30 times `min_effect`, and `min_effect` from 3 to 20.
 Each row adds to the one before. These seeds were used for tuning.

@@ -19,7 +19,7 @@ A sizing train decides no verdict, so P6 does not need the bystanders. But a tun
 
 ## Design
 
-`detection/inference/relayed_sizes.py` stores the effects before the first sizing train. If a train during which another loop optimized moves one by more than two errors and an eighth,
+`detection/confirmation/relayed_sizes.py` stores the effects before the first sizing train. If a train during which another loop optimized moves one by more than two errors and an eighth,
 its looks are discarded, it does not count toward the three, and the pair's later trains hold every loop. A relay can therefore change a size only within what the verdict tolerates anyway.
 A real slow part costs one extra train of two or three loops.
 

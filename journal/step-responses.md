@@ -13,7 +13,7 @@ own and neighbours' responses have another shape. Three faults followed from the
 
 ## Decision
 
-`signal/own_shape.py` fits a `StepResponse` to the own pulses if they refute every first-order lag. That shape is the first member
+`model/own_shape.py` fits a `StepResponse` to the own pulses if they refute every first-order lag. That shape is the first member
 of the screening family, and is used by trains, neighbours' curves, the own transients and the sizing mixture. The other first-order
 members still have to be excluded, so a neighbour need not share the shape.
 

@@ -7,17 +7,17 @@ from msgspec.structs import replace
 
 from tests.detection.sweeps import StrictSweep, build_coupling, build_scenario
 from vantra.detection.evidence import EXPLORER_DTYPE, LOOK_DTYPE, PULSE_DTYPE, Neighbor, ParameterLog, Segment
-from vantra.detection.inference.fitting import fit_channel, update_fit
-from vantra.detection.inference.neighbors import list_curves
 from vantra.detection.ledger import Ledger
+from vantra.detection.model.competition import fit_competing_responses
+from vantra.detection.model.curves import filter_trials
+from vantra.detection.model.fitting import fit_channel, update_fit
+from vantra.detection.model.neighbors import list_curves
+from vantra.detection.model.own_lag import OwnLag
+from vantra.detection.model.pooling import LookEquations
+from vantra.detection.model.regression import SegmentFit
+from vantra.detection.readings.sensor import update_resolution
 from vantra.detection.receiver import open_pairs
 from vantra.detection.requests import build_payload
-from vantra.detection.signal.competition import fit_competing_responses
-from vantra.detection.signal.curves import filter_trials
-from vantra.detection.signal.own_lag import OwnLag
-from vantra.detection.signal.pooling import LookEquations
-from vantra.detection.signal.regression import SegmentFit
-from vantra.detection.signal.sensor import update_resolution
 from vantra.experiment import demand
 from vantra.experiment.lag import Lag
 from vantra.fleet.model import Settings

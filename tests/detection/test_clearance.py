@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from scipy.signal import lfilter
 
 from tests.detection.sweeps import build_scenario
+from vantra.detection.estimation import PairContext, update_tests
 from vantra.detection.evidence import (
     EXPLORER_DTYPE,
     LOOK_DTYPE,
@@ -17,12 +18,11 @@ from vantra.detection.evidence import (
     PairEvidence,
     Segment,
 )
-from vantra.detection.inference.estimation import PairContext, update_tests
 from vantra.detection.ledger import Ledger
+from vantra.detection.model.noise import estimate_unit
+from vantra.detection.model.own_lag import OwnLag
+from vantra.detection.readings.sensor import Sensor
 from vantra.detection.receiver import open_pairs
-from vantra.detection.signal.noise import estimate_unit
-from vantra.detection.signal.own_lag import OwnLag
-from vantra.detection.signal.sensor import Sensor
 from vantra.experiment.demand import LagPolicy
 from vantra.experiment.lag import Lag
 from vantra.fleet.model import Channel

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.detection.sweeps import MODEL, ChangingSweep, StrictSweep, build_coupling, build_scenario
-from vantra.detection.inference.confirmation import MAX_TRAIN_COUNT
+from vantra.detection.confirmation.trains import MAX_TRAIN_COUNT
 from vantra.fleet.model import Channel, Parameter, Settings
 from vantra.planning.rounds.planner import LoopConstraint
 from vantra.simulation.contract_cases import CONTRACT_CASES, ContractCase, build_case_scenario, count_outcomes

@@ -9,8 +9,8 @@ from msgspec.structs import replace
 
 from tests.detection.sweeps import MODEL, build_coupling, build_scenario
 from vantra.detection.analysis import analyze_hold
+from vantra.detection.confirmation import cfar
 from vantra.detection.evidence import decode_evidence
-from vantra.detection.inference import cfar
 from vantra.experiment.round_index import RoundIndex
 from vantra.experiment.trains import draw_pulses
 from vantra.protocol.records import AppliedPulse, TrialLog

@@ -10,8 +10,8 @@ from msgspec.structs import replace
 
 from tests.detection.sweeps import MODEL, StrictSweep, build_coupling, build_scenario
 from vantra.detection.evidence import decode_evidence
-from vantra.detection.signal.error_codes import Causes, mark_unusable_readings, update_isolated_values
-from vantra.detection.signal.sensor import MIN_SPONTANEOUS_COUNT, Sensor
+from vantra.detection.readings.error_codes import Causes, mark_unusable_readings, update_isolated_values
+from vantra.detection.readings.sensor import MIN_SPONTANEOUS_COUNT, Sensor
 
 LOOP_IDS = "abcdef"
 COUPLED_PAIRS = ["ab", "bc", "cd", "de", "ef", "fa"]

@@ -11,8 +11,8 @@ import pytest
 from msgspec.structs import replace
 
 from tests.detection.sweeps import StrictSweep
-from vantra.detection.inference import budget
-from vantra.detection.inference.cfar import Steps, evaluate_edges
+from vantra.detection.confirmation import budget
+from vantra.detection.confirmation.cfar import Steps, evaluate_edges
 from vantra.experiment.demand import compute_held_limit
 from vantra.experiment.trains import draw_schedules
 from vantra.fleet.model import Settings

@@ -10,11 +10,11 @@ from msgspec.structs import replace
 
 from tests.detection.sweeps import MODEL, StrictSweep, build_coupling, build_scenario
 from vantra.detection.evidence import decode_evidence
-from vantra.detection.inference.raw_scale import compute_min_scale
 from vantra.detection.ledger import Ledger
-from vantra.detection.signal.coarse_codes import find_coarse_codes
-from vantra.detection.signal.error_codes import HoldValues
-from vantra.detection.signal.frequent_values import find_frequent_values
+from vantra.detection.model.raw_scale import compute_min_scale
+from vantra.detection.readings.coarse_codes import find_coarse_codes
+from vantra.detection.readings.error_codes import HoldValues
+from vantra.detection.readings.frequent_values import find_frequent_values
 
 
 def build_sweep(model=MODEL):

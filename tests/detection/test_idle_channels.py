@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from examples.plants.runner import map_in_virtual_time
 from tests.detection.sweeps import MODEL, ChangingSweep, build_coupling, build_scenario
-from vantra.detection.signal.sensor import Sensor, find_stuck_readings, update_resolution
+from vantra.detection.readings.sensor import Sensor, find_stuck_readings, update_resolution
 from vantra.fleet.model import Channel, Fleet, Loop, Parameter, Resource
 
 

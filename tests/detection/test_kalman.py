@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from scipy.linalg import cholesky, solve_triangular
 
-from vantra.detection.signal import kalman
+from vantra.detection.model import kalman
 
 READING_COUNT = 60
 

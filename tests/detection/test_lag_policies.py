@@ -7,9 +7,9 @@ from msgspec.structs import replace
 
 from tests.detection.sweeps import StrictSweep, build_scenario, skip_washouts
 from vantra.detection.ledger import Ledger
+from vantra.detection.model.own_lag import OwnLag
+from vantra.detection.model.responses import LagRange
 from vantra.detection.receiver import apply_lag_policies
-from vantra.detection.signal.own_lag import OwnLag
-from vantra.detection.signal.responses import LagRange
 from vantra.experiment.demand import DemandPayload, LagPolicy, LagReport, encode_payload
 from vantra.experiment.lag import Lag
 from vantra.planning.rounds.policies import update_policies

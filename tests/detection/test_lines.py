@@ -5,8 +5,8 @@ import pytest
 
 from tests.detection.test_clearance import build_channel
 from vantra.detection.evidence import NoiseModel, Segment
-from vantra.detection.inference.fitting import fit_channel
-from vantra.detection.signal.lines import find_lines
+from vantra.detection.model.fitting import fit_channel
+from vantra.detection.model.lines import find_lines
 from vantra.experiment.lag import Lag
 
 

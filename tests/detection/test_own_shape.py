@@ -5,9 +5,9 @@ import pytest
 from msgspec.structs import replace
 
 from tests.detection.linear_plant import STEP_RESPONSES, TRIAL_SECONDS, create_sweep
-from vantra.detection.signal.own_lag import OwnLag
-from vantra.detection.signal.own_shape import is_shape_outweighed, learn_own_shape
-from vantra.detection.signal.step_response import StepResponse
+from vantra.detection.model.own_lag import OwnLag
+from vantra.detection.model.own_shape import is_shape_outweighed, learn_own_shape
+from vantra.detection.model.step_response import StepResponse
 from vantra.experiment.lag import Lag
 from vantra.simulation.scoring import exceeds_rate
 

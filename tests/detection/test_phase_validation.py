@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from tests.detection.sweeps import skip_washouts
 from vantra.detection.analysis import analyze_hold
 from vantra.detection.evidence import decode_evidence
-from vantra.detection.inference.phases import has_complete_phases, list_pushes
+from vantra.detection.readings.phases import has_complete_phases, list_pushes
 from vantra.fleet.model import Settings
 from vantra.protocol.records import Lease, LeaseState, VoidReason
 from vantra.simulation.ideal_sweep import IdealSweep

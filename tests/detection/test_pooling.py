@@ -4,10 +4,10 @@ import numpy as np
 import pytest
 
 from vantra.detection.evidence import LOOK_DTYPE, PULSE_DTYPE, Segment
-from vantra.detection.signal.design import SignalModel, build_design
-from vantra.detection.signal.noise import INITIAL_SPECTRUM
-from vantra.detection.signal.pooling import LookEquations
-from vantra.detection.signal.regression import SegmentFit
+from vantra.detection.model.design import SignalModel, build_design
+from vantra.detection.model.noise import INITIAL_SPECTRUM
+from vantra.detection.model.pooling import LookEquations
+from vantra.detection.model.regression import SegmentFit
 from vantra.experiment.lag import Lag
 
 

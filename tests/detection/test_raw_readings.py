@@ -12,9 +12,9 @@ from tests.detection.physical_plants import (
     build_sweep,
 )
 from tests.detection.response_plant import Response, ResponseSweep, find_effect
+from vantra.detection.model.raw_views import RawHold, RawRegression, RawView, unwrap_counter
 from vantra.detection.rules import raw_readings
 from vantra.detection.rules.interface import Bound
-from vantra.detection.signal.raw_views import RawHold, RawRegression, RawView, unwrap_counter
 from vantra.experiment.trains import draw_pulses, draw_schedules, recover_schedule
 from vantra.protocol.rounds import TrainDesign
 from vantra.protocol.verdicts import DAY_SECONDS

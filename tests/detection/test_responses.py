@@ -5,7 +5,7 @@ import itertools
 import numpy as np
 import pytest
 
-from vantra.detection.signal.responses import compute_responses
+from vantra.detection.model.responses import compute_responses
 
 
 def compute_step_response(elapsed, time_constant):

@@ -6,7 +6,7 @@ import pytest
 
 from tests.detection.sweeps import MODEL, ChangingSweep, StrictSweep, build_coupling, build_scenario
 from tests.detection.test_clearance import Hold, build_channel
-from vantra.detection.inference.relayed_sizes import MAX_RELATIVE_ERROR
+from vantra.detection.confirmation.relayed_sizes import MAX_RELATIVE_ERROR
 from vantra.experiment.lag import Lag
 from vantra.simulation.scoring import exceeds_rate
 

@@ -7,7 +7,7 @@ import pytest
 
 from tests.detection.response_plant import TIMEOUT_VALUE, Response, ResponseSweep, find_effect
 from tests.detection.test_error_codes import learn_values
-from vantra.detection.inference.value_rates import RateModel
+from vantra.detection.model.value_rates import RateModel
 
 
 @pytest.mark.parametrize(

@@ -7,8 +7,8 @@ import numpy as np
 import pytest
 
 from tests.detection.sweeps import build_coupling, build_scenario
+from vantra.detection.confirmation.cfar import Steps, evaluate_edges
 from vantra.detection.evidence import decode_evidence
-from vantra.detection.inference.cfar import Steps, evaluate_edges
 from vantra.experiment.trains import draw_schedules
 from vantra.fleet.model import Settings
 from vantra.planning.rounds.false_alarms import MAX_LOAN, summarize_funds

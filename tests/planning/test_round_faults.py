@@ -9,7 +9,7 @@ import pytest
 from tests.detection.sweeps import build_coupling, build_scenario
 from tests.planning.test_round_admission import build_topology, plan_round
 from vantra.agent.push import ACQUIRE_LEAD_TRIALS
-from vantra.detection.inference.phases import MIN_PHASE_TRIALS
+from vantra.detection.readings.phases import MIN_PHASE_TRIALS
 from vantra.detection.receiver import summarize_demand
 from vantra.experiment.trains import MIN_CELL_COUNT
 from vantra.fleet.model import Channel, Settings

@@ -15,7 +15,9 @@ from tests.simulation.schedules import (
     run_faults,
 )
 from vantra.agent.hold import LocalHold
-from vantra.detection.inference import cfar, phases, washout
+from vantra.detection.confirmation import cfar
+from vantra.detection.readings import phases
+from vantra.detection.rules import washout
 from vantra.experiment.round_index import RoundIndex
 from vantra.experiment.trains import draw_schedules
 from vantra.fleet.model import Channel

@@ -7,7 +7,7 @@ from tests.simulation.schedules import (
     get_final_map,
     list_failed_checks,
 )
-from vantra.detection.inference import phases
+from vantra.detection.readings import phases
 from vantra.fleet.model import Channel
 from vantra.simulation.faults.runner import run_schedule
 from vantra.simulation.faults.schedule import PUSH_TRIGGER, Fault, FaultSchedule, Kind, Target

@@ -3,7 +3,7 @@
 **Found by** an independent test of the detector. The noise was 0.02 instead of 1 for 20 readings. Of 4 uncoupled pairs, 3 were open after
 1,000 held readings; 7e6012e needed 79 to 123.
 
-**Cause.** The calmest 8 changes of the whole sweep bounded the noise unit (`inference/raw_scale.py`), so that a spread with a late release
+**Cause.** The calmest 8 changes of the whole sweep bounded the noise unit (`model/raw_scale.py`), so that a spread with a late release
 would not pass for noise. `min_effect` fell from 2 to between 0.06 and 0.6.
 
 **Fix.** The bound is gone, and [washouts](../../washouts.md) find those spreads. Calm readings set the unit only if the same probe has ended them repeatedly.

@@ -12,7 +12,7 @@ of a coupling, with bounds of up to 2e17. The test sees only those that are with
 
 **Fix.**
 
-1. `signal/frequent_values.py` takes the noise from any hold, earlier or later. A value that repeats 30 usual changes away from every noisy level is isolated if such values fill
+1. `readings/frequent_values.py` takes the noise from any hold, earlier or later. A value that repeats 30 usual changes away from every noisy level is isolated if such values fill
    an eighth of a hold, and an error code from a third (two thirds if pulses explain its runs). If a stored hold was one of those, the channel's measurement starts again.
    Two alternating values calibrate nothing until another hold shows the same step.
 2. The quantum ignores isolated values, and the limit for rounding errors follows the median value.

@@ -18,10 +18,10 @@ from vantra.detection.evidence import (
     Segment,
     Table,
 )
-from vantra.detection.signal.design import Design, SignalModel, build_design
-from vantra.detection.signal.noise import INITIAL_SPECTRUM
-from vantra.detection.signal.responses import LagFamily, LagRange, build_lag_family
-from vantra.detection.signal.sensor import Sensor, mark_live_readings
+from vantra.detection.model.design import Design, SignalModel, build_design
+from vantra.detection.model.noise import INITIAL_SPECTRUM
+from vantra.detection.model.responses import LagFamily, LagRange, build_lag_family
+from vantra.detection.readings.sensor import Sensor, mark_live_readings
 from vantra.experiment.demand import LagPolicy
 from vantra.experiment.lag import FloatArray, Lag
 from vantra.fleet.model import Channel, Loop, Settings

@@ -3,15 +3,15 @@
 import numpy as np
 
 from vantra.detection.evidence import EXPLORER_DTYPE, LOOK_DTYPE, PULSE_DTYPE, ParameterLog, Segment
-from vantra.detection.signal.curve_search import fit_curves
-from vantra.detection.signal.design import SignalModel, build_design
-from vantra.detection.signal.noise import INITIAL_SPECTRUM
-from vantra.detection.signal.pooling import LookEquations
-from vantra.detection.signal.probe_shape import compute_shape_responses
-from vantra.detection.signal.regression import SegmentFit
-from vantra.detection.signal.spread import measure_spreads
-from vantra.detection.signal.stacking import StackedReadings
-from vantra.detection.signal.survey import survey_logs
+from vantra.detection.model.curve_search import fit_curves
+from vantra.detection.model.design import SignalModel, build_design
+from vantra.detection.model.noise import INITIAL_SPECTRUM
+from vantra.detection.model.pooling import LookEquations
+from vantra.detection.model.probe_shape import compute_shape_responses
+from vantra.detection.model.regression import SegmentFit
+from vantra.detection.model.spread import measure_spreads
+from vantra.detection.model.stacking import StackedReadings
+from vantra.detection.model.survey import survey_logs
 from vantra.experiment.lag import Lag
 
 

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from vantra.detection.channel import VISIBLE_SCORE, ChannelState
 from vantra.detection.evidence import Evidence, decode_evidence, store_evidence
-from vantra.detection.signal.responses import LagRange
+from vantra.detection.model.responses import LagRange
 from vantra.experiment.demand import LagPolicy, list_probe_factors
 from vantra.fleet.model import Channel
 from vantra.fleet.topology import Topology

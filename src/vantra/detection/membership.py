@@ -20,7 +20,7 @@ from vantra.detection.evidence import (
     PairEvidence,
     Segment,
 )
-from vantra.detection.signal.survey import reindex_survey
+from vantra.detection.model.survey import reindex_survey
 from vantra.protocol.verdicts import ReceiverState
 
 REMOVED_INDEX = -1

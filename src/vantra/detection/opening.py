@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from vantra.detection.carry_over import list_unfinished_pairs, select_usable_pairs
 from vantra.detection.channel import VISIBLE_SCORE, ChannelState
+from vantra.detection.estimation import list_response_times
 from vantra.detection.evidence import (
     TEST_DTYPE,
     ChannelModel,
@@ -21,12 +22,11 @@ from vantra.detection.evidence import (
     Table,
     decode_evidence,
 )
-from vantra.detection.inference.estimation import list_response_times
-from vantra.detection.inference.screening import MIN_DEFLECTION
 from vantra.detection.ledger import Ledger
 from vantra.detection.membership import add_later_senders, update_senders
-from vantra.detection.signal.own_lag import OwnLag
-from vantra.detection.signal.sensor import Sensor
+from vantra.detection.model.own_lag import OwnLag
+from vantra.detection.readings.sensor import Sensor
+from vantra.detection.rules.screening import MIN_DEFLECTION
 from vantra.fleet.model import Channel, Loop
 from vantra.fleet.topology import Topology
 from vantra.protocol.verdicts import ReceiverState, Verdict

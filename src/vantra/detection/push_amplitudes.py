@@ -1,7 +1,7 @@
 """The amplitude of each parameter under each probe, if an actuator stops short of only some extremes."""
 
 from vantra.detection.evidence import PairEvidence
-from vantra.detection.inference.phases import CompletedPush
+from vantra.detection.readings.phases import CompletedPush
 from vantra.fleet.model import Loop, ParameterAmplitudes
 from vantra.protocol.messages import APPLIED_FRACTION_DIGITS
 

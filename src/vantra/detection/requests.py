@@ -8,28 +8,28 @@ import numpy as np
 from numpy.typing import NDArray
 
 from vantra.detection.channel import CERTAIN_SCORE, ChannelState
+from vantra.detection.confirmation import budget
+from vantra.detection.confirmation.raw_trains import is_train_paired, shape_raw_train
+from vantra.detection.confirmation.relayed_sizes import MAX_RELATIVE_ERROR, is_sizing_exposed
 from vantra.detection.evidence import Neighbor, Table
-from vantra.detection.inference import budget
-from vantra.detection.inference.bursts import list_burst_senders
-from vantra.detection.inference.neighbors import is_survey_due
-from vantra.detection.inference.noise_unit import MIN_DIFFERENCE_COUNT
-from vantra.detection.inference.raw_trains import is_train_paired, shape_raw_train
-from vantra.detection.inference.relayed_sizes import MAX_RELATIVE_ERROR, is_sizing_exposed
-from vantra.detection.inference.screening import compute_first_deficit
-from vantra.detection.inference.sizing import has_imprecise_shape
-from vantra.detection.inference.washout import (
+from vantra.detection.ledger import Ledger, Suspect
+from vantra.detection.membership import list_later_senders
+from vantra.detection.model import kalman
+from vantra.detection.model.bursts import list_burst_senders
+from vantra.detection.model.neighbors import is_survey_due
+from vantra.detection.model.noise_unit import MIN_DIFFERENCE_COUNT
+from vantra.detection.model.pulse_gains import Sampling, compute_cell_gains, compute_pulse_gains
+from vantra.detection.model.responses import MAX_EXCESS_DELAY_TRIALS, MAX_LONG_DELAY_TRIALS
+from vantra.detection.model.sizing import has_imprecise_shape
+from vantra.detection.repeated_looks import count_repeats
+from vantra.detection.request_causes import list_rule_ids
+from vantra.detection.rules.screening import compute_first_deficit
+from vantra.detection.rules.washout import (
     compute_screening_washout,
     compute_train_washout,
     compute_washout_seconds,
     is_washout_requested,
 )
-from vantra.detection.ledger import Ledger, Suspect
-from vantra.detection.membership import list_later_senders
-from vantra.detection.repeated_looks import count_repeats
-from vantra.detection.request_causes import list_rule_ids
-from vantra.detection.signal import kalman
-from vantra.detection.signal.pulse_gains import Sampling, compute_cell_gains, compute_pulse_gains
-from vantra.detection.signal.responses import MAX_EXCESS_DELAY_TRIALS, MAX_LONG_DELAY_TRIALS
 from vantra.experiment import demand
 from vantra.experiment.demand import MIN_REFERENCE_COUNT, PULSE_CELLS, LagPolicy, LagReport
 from vantra.experiment.lag import FloatArray, Lag

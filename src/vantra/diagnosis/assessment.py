@@ -18,7 +18,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from vantra.detection.signal.kalman import MEDIAN_DEVIATION
+from vantra.detection.model.kalman import MEDIAN_DEVIATION
 from vantra.diagnosis.cases import Case, Target, compute_harm
 from vantra.diagnosis.corners import (
     build_corner,

@@ -7,8 +7,8 @@ from itertools import compress
 import numpy as np
 from msgspec.structs import astuple, replace
 
-from vantra.detection.signal import error_codes
-from vantra.detection.signal.sensor import MIN_SPONTANEOUS_COUNT, Sensor
+from vantra.detection.readings import error_codes
+from vantra.detection.readings.sensor import MIN_SPONTANEOUS_COUNT, Sensor
 from vantra.diagnosis.cases import Target
 from vantra.diagnosis.recordings import Recording, Series
 

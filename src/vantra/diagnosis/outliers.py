@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from scipy.linalg import block_diag
 from scipy.ndimage import maximum_filter1d, median_filter
 
-from vantra.detection.signal.kalman import MEDIAN_DEVIATION
+from vantra.detection.model.kalman import MEDIAN_DEVIATION
 from vantra.diagnosis.cases import Target
 from vantra.diagnosis.recordings import Recording, Series
 from vantra.diagnosis.regression import RIDGE, Segment, build_segments, compute_weights, estimate_effects

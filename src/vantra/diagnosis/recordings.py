@@ -6,7 +6,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from vantra.detection.inference import phases
+from vantra.detection.readings import phases
 from vantra.diagnosis.directions import Direction, convert_values, round_direction
 from vantra.protocol.records import Observation, VoidReason
 

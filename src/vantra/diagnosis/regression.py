@@ -6,8 +6,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from vantra.detection.signal import kalman
-from vantra.detection.signal.noise import INITIAL_SPECTRUM
+from vantra.detection.model import kalman
+from vantra.detection.model.noise import INITIAL_SPECTRUM
 from vantra.diagnosis.cases import Target
 from vantra.diagnosis.directions import Direction
 from vantra.diagnosis.recordings import Recording

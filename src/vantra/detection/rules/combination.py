@@ -6,10 +6,10 @@ import numpy as np
 
 from vantra.detection.channel import VISIBLE_SCORE, ChannelState
 from vantra.detection.evidence import Neighbor, PairEvidence, RawResponse, Table
-from vantra.detection.inference.clearing import MIN_DEFICIT_FRACTION
-from vantra.detection.inference.looks import BoolArray
-from vantra.detection.inference.screening import compute_first_deficit
+from vantra.detection.model.looks import BoolArray
+from vantra.detection.rules.clearing import MIN_DEFICIT_FRACTION
 from vantra.detection.rules.interface import Bound, MeasurementRequest, RuleResult
+from vantra.detection.rules.screening import compute_first_deficit
 
 
 def _write_response(channel: ChannelState, test: Table, response: RawResponse) -> None:

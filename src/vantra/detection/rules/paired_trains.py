@@ -11,8 +11,8 @@ from msgspec.structs import replace
 
 from vantra.detection.channel import CERTAIN_SCORE, ChannelState
 from vantra.detection.evidence import Neighbor, RawResponse
+from vantra.detection.model.raw_views import HORIZON_TRIALS, RawSize, RawView
 from vantra.detection.rules.interface import MeasurementRequest
-from vantra.detection.signal.raw_views import HORIZON_TRIALS, RawSize, RawView
 from vantra.experiment.rule_ids import RuleId
 from vantra.experiment.trains import PAIRED_PROBES
 

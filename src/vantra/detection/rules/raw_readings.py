@@ -17,14 +17,14 @@ from scipy.special import ndtri
 
 from vantra.detection.channel import CERTAIN_SCORE, VISIBLE_SCORE, ChannelState
 from vantra.detection.evidence import Neighbor, RawResponse, Table
-from vantra.detection.inference.looks import BoolArray, IndexArray
-from vantra.detection.inference.measurement import SUSPECT_SCORE
-from vantra.detection.inference.screening import MIN_GROWTH
+from vantra.detection.model.looks import BoolArray, IndexArray
+from vantra.detection.model.measurement import SUSPECT_SCORE
+from vantra.detection.model.raw_views import HORIZON_TRIALS, RAMP_TRIALS, RawRegression, RawSize, RawView
+from vantra.detection.model.regression import SegmentFit
 from vantra.detection.rules.interface import Bound, MeasurementRequest, RuleResult
 from vantra.detection.rules.paired_trains import pair_response, request_latch_train
 from vantra.detection.rules.raw_series import EXCURSION_MULTIPLE, RawReadings
-from vantra.detection.signal.raw_views import HORIZON_TRIALS, RAMP_TRIALS, RawRegression, RawSize, RawView
-from vantra.detection.signal.regression import SegmentFit
+from vantra.detection.rules.screening import MIN_GROWTH
 from vantra.experiment.lag import FloatArray
 from vantra.experiment.rule_ids import RuleId
 

@@ -8,12 +8,12 @@ import numpy as np
 from scipy.ndimage import maximum_filter1d
 
 from vantra.detection.channel import VISIBLE_SCORE, ChannelState
-from vantra.detection.inference.looks import BoolArray
-from vantra.detection.signal import kalman
-from vantra.detection.signal.design import compute_median
-from vantra.detection.signal.events import mark_pulses
-from vantra.detection.signal.raw_views import RawHold, unwrap_counter
-from vantra.detection.signal.regression import SegmentFit
+from vantra.detection.model import kalman
+from vantra.detection.model.design import compute_median
+from vantra.detection.model.events import mark_pulses
+from vantra.detection.model.looks import BoolArray
+from vantra.detection.model.raw_views import RawHold, unwrap_counter
+from vantra.detection.model.regression import SegmentFit
 from vantra.experiment.lag import FloatArray
 
 # An excursion, and the smallest effect to exclude, is this multiple of `min_effect`: 10 noise units.

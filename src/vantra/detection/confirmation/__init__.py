@@ -1,0 +1,1 @@
+"""The randomized test of a suspect (P6), and its false-alarm budget."""

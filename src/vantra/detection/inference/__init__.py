@@ -1,1 +1,0 @@
-"""From readings to decisions: phase validation, screening, confirmation and error budgets."""

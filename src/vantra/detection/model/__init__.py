@@ -1,0 +1,1 @@
+"""The model of a channel: its noise, its responses and their estimates."""

@@ -1,0 +1,121 @@
+"""Score how abrupt changes and error codes coincide with a probe's pulses. No response is fitted for this.
+
+A fit removes such events as disturbances, which is right only if they fall on a sender's pulses by chance.
+Each score is a log-likelihood ratio against chance, at the rate of the events outside that sender's pulses.
+"""
+
+import math
+from collections.abc import Iterable, Sequence
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from vantra.detection.evidence import EXPLORER_DTYPE, LOOK_DTYPE, PULSE_DTYPE, Segment
+from vantra.detection.model.responses import MAX_EXCESS_DELAY_TRIALS
+from vantra.experiment.lag import FloatArray, Lag
+
+# The alternatives to chance: a push causes an event at this fraction of its readings, or of its edges.
+READING_PROBABILITY = 0.3
+EDGE_PROBABILITY = 0.75
+BLOCK_LENGTH = 4  # Events come in bursts, so those of this many readings count as one.
+# The prior of an event at a late or a falling edge, relative to one at the rising edge.
+OTHER_EDGE_PENALTY = math.log(4)
+# A response that is not always active shows at `READING_PROBABILITY` of its rises. It has this prior, so that
+# one coincidence alone does not suggest it.
+INTERMITTENCY_PENALTY = math.log(30)
+# By Ville's inequality, chance ever reaches this score with a probability of 1 in 1,000.
+SIGNIFICANT_SCORE = math.log(1000)
+
+
+class Events(NamedTuple):
+    """The events of one segment. Arrays are by reading."""
+
+    segment: Segment
+    times: FloatArray
+    is_event: NDArray[np.bool_]
+
+
+class Background(NamedTuple):
+    """Probabilities per reading."""
+
+    event_rate: float
+    start_rate: float  # Of a run of events.
+
+    def score_window(self, is_event: NDArray[np.bool_], probability: float) -> float:
+        """Score consecutive readings, among which the push causes an event with `probability`."""
+        if not is_event.any():
+            return math.log(1 - probability) if len(is_event) else 0.0
+        chance = 1 - (1 - self.event_rate) * (1 - self.start_rate) ** (len(is_event) - 1)
+        return math.log(1 - probability + probability / chance)
+
+    def score_blocks(self, is_event: NDArray[np.bool_]) -> float:
+        blocks = (is_event[x : x + BLOCK_LENGTH] for x in range(0, len(is_event), BLOCK_LENGTH))
+        return sum(self.score_window(x, 1 - (1 - READING_PROBABILITY) ** len(x)) for x in blocks)
+
+
+def list_edges(segment: Segment, sender: int, probe: int | None = None) -> FloatArray:
+    """Return the start and the end of each pulse of `probe`, or of any of the sender's probes."""
+    pulses = np.frombuffer(segment.pulses, PULSE_DTYPE)
+    looks = np.frombuffer(segment.looks, LOOK_DTYPE)[pulses["look"]]
+    pulses = pulses[(looks["sender"] == sender) & (probe is None or looks["probe"] == probe)]
+    return np.sort(np.column_stack([pulses["start"], pulses["end"]]).astype(float), axis=0)
+
+
+def mark_pulses(times: FloatArray, edges: FloatArray) -> NDArray[np.bool_]:
+    return np.asarray(((times[:, None] > edges[:, 0]) & (times[:, None] <= edges[:, 1])).any(axis=1))
+
+
+def mark_exploration(segment: Segment, times: FloatArray, sender: int) -> NDArray[np.bool_]:
+    explorers = np.frombuffer(segment.explorers, EXPLORER_DTYPE)
+    holds = explorers[explorers["sender"] == sender]
+    return np.asarray(((times[:, None] <= holds["start"]) | (times[:, None] > holds["end"])).any(axis=1))
+
+
+def estimate_background(
+    history: Iterable[Events], sender: int, lag: Lag, period_seconds: float
+) -> Background:
+    """The sender's exploration may cause events too, so it is left out if that lowers the rate."""
+    # For all other readings and for those while the sender held: the events, their runs, and the readings.
+    counts = np.array([(0.1, 0.1, 20.0), (1.0, 1.0, 10.0)])
+    for segment, times, is_event in history:
+        edges = list_edges(segment, sender) + lag.delay + np.array([0.0, period_seconds + lag.time_constant])
+        is_other = ~mark_pulses(times, edges)
+        is_start = is_event & ~np.append(False, is_event[:-1])
+        marks = np.array([is_other, is_other & ~mark_exploration(segment, times, sender)])
+        counts += marks @ np.column_stack([is_event, is_start, np.ones(len(times))])
+    return Background(*(counts[:, :2] / counts[:, 2:]).min(axis=0).tolist())
+
+
+def score_coincidence(
+    history: Sequence[Events], sender: int, probe: int, lag: Lag, period_seconds: float
+) -> float:
+    """Return the best score of events within the probe's pulses, at their rise and at their fall."""
+    background = estimate_background(history, sender, lag, period_seconds)
+    length = 2 + min(round(lag.time_constant / period_seconds), MAX_EXCESS_DELAY_TRIALS)
+    delays = np.arange(0, MAX_EXCESS_DELAY_TRIALS + 1, 2) * period_seconds
+    intermittent_score = -INTERMITTENCY_PENALTY
+    pulse_score, edge_scores = 0.0, -OTHER_EDGE_PENALTY * (np.arange(len(delays) + 1) > 0)
+    for segment, times, is_event in history:
+        if len(edges := list_edges(segment, sender, probe) + lag.delay):
+            pulse_score += background.score_blocks(is_event[mark_pulses(times, edges)])
+            # A response that is slow to fall has no edges between its pulses.
+            indexes = times.searchsorted([*(edges[0, 0] + delays), edges[-1, 1]]).tolist()
+            edge_scores += [
+                background.score_window(is_event[x : x + length], EDGE_PROBABILITY) for x in indexes
+            ]
+            rises = (is_event[x : x + length] for x in times.searchsorted(edges[:, 0]).tolist())
+            intermittent_score += sum(background.score_window(x, READING_PROBABILITY) for x in rises)
+    return max(pulse_score, intermittent_score, float(edge_scores.max()))
+
+
+def list_nearby_tests(history: Iterable[Events], lag: Lag, period_seconds: float) -> set[tuple[int, int]]:
+    """Return each sender and probe that `score_coincidence` may give a positive score."""
+    keys, reach = set(), lag.time_constant + (MAX_EXCESS_DELAY_TRIALS + 3) * period_seconds
+    for segment, times, is_event in history:
+        pulses, elapsed = np.frombuffer(segment.pulses, PULSE_DTYPE), times[is_event, None] - lag.delay
+        is_near = ((elapsed > pulses["start"]) & (elapsed < pulses["end"] + reach)).any(axis=0)
+        keys.update(
+            np.frombuffer(segment.looks, LOOK_DTYPE)[["sender", "probe"]][pulses["look"][is_near]].tolist()
+        )
+    return keys

@@ -1,0 +1,84 @@
+"""Test whether a push raises a channel's standard deviation, from the changes between its readings."""
+
+import numpy as np
+
+from vantra.detection.model.kalman import MEDIAN_DEVIATION
+from vantra.detection.model.regression import MIN_RESPONSE_RATE, SegmentFit
+from vantra.experiment.compilation import compile_kernel
+from vantra.experiment.lag import FloatArray
+
+# The multiple of `min_effect` from which a rise of the standard deviation must be found.
+VARIANCE_FACTOR = 5.0
+# The smaller rise is this fraction of that, but adds at least this multiple of the variance of a change.
+SMALLER_FRACTION = 0.4
+MIN_VARIANCE_RATIO = 4.0
+NEUTRAL_FRACTION = 0.1  # Of a response, below which a reading is a reference.
+REFERENCE_COUNT = 10
+_LOWER_QUARTILE = 0.1015  # Of a squared standard normal variable.
+
+
+@compile_kernel
+def _score_changes(
+    squares: FloatArray,
+    responses: FloatArray,
+    null_variance: float,
+    ratios: tuple[float, float],
+    outlier_rate: float,
+) -> FloatArray:
+    """Return the sums of `measure_spreads`. `ratios` are its two rises, relative to `null_variance`."""
+    sums = np.zeros((responses.shape[1], 4))
+    for index in range(len(squares)):
+        square = squares[index] / null_variance
+        for look in range(responses.shape[1]):
+            weight = responses[index, look] ** 2 + responses[index + 1, look] ** 2
+            if weight > 0.01:
+                for column, ratio in ((0, ratios[0]), (3, ratios[1])):
+                    variance = 1 + ratio * weight
+                    odds = np.sqrt(variance) * np.exp(square / 2 * (1 / variance - 1))
+                    sums[look, column] -= np.log((1 - outlier_rate) * odds + outlier_rate)
+                sums[look, 1] += square - 1
+                sums[look, 2] += weight
+    for look in range(len(sums)):
+        sums[look, 1] *= null_variance
+    return sums
+
+
+def _score_looks(fit: SegmentFit, squares: FloatArray, responses: FloatArray, variance: float) -> FloatArray:
+    ratio = (VARIANCE_FACTOR * fit.model.min_effect) ** 2 / variance
+    outlier_rate = min(MIN_RESPONSE_RATE + 2 * fit.model.disturbance_rate, 0.5)
+    # The rise to find may be small beside `variance`, and then no look shows much either way.
+    ratios = ratio, min(max(ratio * SMALLER_FRACTION**2, MIN_VARIANCE_RATIO), ratio)
+    return _score_changes(squares, responses, variance, ratios, outlier_rate)
+
+
+def _measure_reference(fit: SegmentFit, squares: FloatArray, look: int) -> float:
+    """Return the variance of the changes near a look while its sender is at neutral, or 0 if there are few.
+
+    A neighbor that no probe shows may explore during a part of the hold.
+    """
+    design, sender = fit.design, fit.design.looks["sender"][look]
+    is_active = design.own_lag_responses[:, design.looks["sender"] == sender].sum(axis=1) > NEUTRAL_FRACTION
+    is_active |= fit.is_exploring[:, design.explorers["sender"] == sender].any(axis=1)
+    pushed = (design.own_lag_responses[:, look] > NEUTRAL_FRACTION).nonzero()[0]
+    indexes = (~is_active[1:] & ~is_active[:-1]).nonzero()[0]
+    if len(indexes) < REFERENCE_COUNT // 2 or not len(pushed):
+        return 0.0
+    nearest = indexes[np.abs(indexes[:, None] - pushed).min(axis=1).argsort()[:REFERENCE_COUNT]]
+    return float(np.sort(squares[nearest])[(len(nearest) - 1) // 2]) / MEDIAN_DEVIATION**2
+
+
+def measure_spreads(fit: SegmentFit, unit: float) -> FloatArray:
+    """Return four sums by look.
+
+    They are the log-likelihood ratio of the rise that must be found, the excess squared changes, their
+    weight, and the log-likelihood ratio of a smaller rise, which a noise unit that is too large would hide.
+    """
+    design = fit.design
+    squares = ((fit.residuals[1:] - fit.residuals[:-1]) * design.scale) ** 2
+    variance = max(2 * unit**2, float(np.sort(squares)[len(squares) // 4]) / _LOWER_QUARTILE / 2)
+    responses = design.own_lag_responses * ~design.mark_other_spreads(design.own_lag_responses.T).T
+    sums = _score_looks(fit, squares, np.ascontiguousarray(responses), variance)
+    for look in (np.maximum(sums[:, 0], sums[:, 3]) > 0).nonzero()[0].tolist():
+        if (reference := _measure_reference(fit, squares, look)) > MIN_VARIANCE_RATIO * variance:
+            sums[look] = _score_looks(fit, squares, responses[:, [look]].copy(), reference)
+    return sums

@@ -1,0 +1,1 @@
+"""Which readings and experiments of a hold are valid, and what the sensor does to them."""

@@ -1,0 +1,144 @@
+"""The check before every clearance: what the fit has removed must not coincide with the test's pulses.
+
+It only ever prevents a clearance, so it cannot raise the false-alarm rate.
+"""
+
+import math
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from vantra.detection.channel import ChannelState
+from vantra.detection.evidence import Table
+from vantra.detection.model import events, kalman
+from vantra.detection.model.events import Events
+from vantra.detection.model.regression import SegmentFit
+from vantra.detection.model.responses import MAX_LONG_DELAY_TRIALS
+from vantra.detection.readings.exact_values import build_rate_scorer, measure_rate_changes
+from vantra.experiment.lag import FloatArray
+
+# In standard deviations of a change. Normal noise reaches it once in 150,000 readings, and a step of 10
+# noise units 199 times of 200.
+EVENT_SCORE = 4.5
+MIN_EXTREME_SCORE = 100.0  # In standard deviations. Heavy-tailed noise seldom reaches it.
+
+
+class Coincidences(NamedTuple):
+    """The arrays are by test."""
+
+    scores: FloatArray  # See `model.events` and `model.event_rates`; 0 without an event near the pulses.
+    residual_scores: FloatArray  # Of only the changes that the test's fitted responses do not explain.
+    # The readings are too few to show that error codes or extreme values do not become frequent.
+    is_rate_open: NDArray[np.bool_]
+    history: list[Events]  # By fit, without the error codes.
+    has_late_extremes: bool = False  # A test is open because extreme readings have followed its pulses.
+
+
+def compute_min_event(channel: ChannelState) -> float:
+    return min(
+        channel.min_effect,
+        channel.configuration.min_effect_absolute or channel.settings.min_effect * channel.quiet_scale,
+    )
+
+
+def mark_abrupt_changes(
+    channel: ChannelState, fit: SegmentFit, allows_spreads: bool = True, restored: FloatArray | float = 0.0
+) -> NDArray[np.bool_]:
+    """Mark the residuals, plus `restored`, that change by far more than the noise between pushes.
+
+    If `allows_spreads`, the noise includes the known spreads and the errors of the own transients.
+    """
+    added = fit.extras[kalman.EXPOSURE] + allows_spreads * fit.design.added_variances
+    steps = np.maximum(np.diff(fit.design.times) / channel.period_seconds, 1.0)
+    variances = (1 + steps) * channel.quiet_scale**2 + (added[1:] + added[:-1]) * fit.design.scale**2
+    limits = np.maximum(EVENT_SCORE * np.sqrt(variances), compute_min_event(channel))
+    return np.append(False, np.abs(np.diff(fit.residuals + restored)) * fit.design.scale > limits)
+
+
+def list_events(channel: ChannelState, fits: Sequence[SegmentFit]) -> list[Events]:
+    """Return the abrupt changes and the fitted level shifts."""
+    min_variance = compute_min_event(channel) ** 2
+    return [
+        Events(
+            x.segment,
+            x.design.times,
+            mark_abrupt_changes(channel, x) | (x.extras[kalman.SHIFTS] * x.design.scale**2 > min_variance),
+        )
+        for x in fits
+    ]
+
+
+def _score_with_responses(
+    channel: ChannelState, fits: Sequence[SegmentFit], changes: Sequence[Events], sender: int, probe: int
+) -> float:
+    """Score a test's valid looks with its fitted responses left in the readings."""
+    history = []
+    for fit, (segment, times, is_event) in zip(fits, changes, strict=True):
+        if (sender, probe, True) in fit.design.looks.tolist():
+            is_response = mark_abrupt_changes(
+                channel, fit, restored=fit.compute_probe_response(sender, probe)
+            )
+            history.append(Events(segment, times, is_event | is_response))
+        elif not len(events.list_edges(segment, sender, probe)):
+            history.append(Events(segment, times, is_event))
+    return events.score_coincidence(history, sender, probe, channel.own_lag, channel.period_seconds)
+
+
+def _list_extremes(channel: ChannelState, fits: Sequence[SegmentFit]) -> list[Events]:
+    """Return the readings that may be a channel's first timeouts, or nothing if there is none."""
+    history = []
+    for fit in fits:
+        sizes = np.abs(fit.residuals - np.median(fit.residuals))
+        # The misfit of a response is smaller than that response.
+        response_range = np.ptp(fit.design.values - fit.residuals)
+        limit = max(MIN_EXTREME_SCORE * channel.quiet_scale / fit.design.scale, 2 * response_range)
+        history.append(Events(fit.segment, fit.design.times, sizes > limit))
+    return history if any(x.is_event.any() for x in history) else []
+
+
+def _mark_late_extremes(
+    channel: ChannelState, fits: Sequence[SegmentFit], keys: Sequence[tuple[int, int]]
+) -> NDArray[np.bool_]:
+    """Mark the tests that may make extreme readings frequent after a delay. A few pass for spikes."""
+    # A hold of adjacent error codes passes for a coarse sensor, and its few real readings for extremes.
+    if channel.model.sensor.is_coarse or not (history := _list_extremes(channel, fits)):
+        return np.zeros(len(keys), bool)
+    scorer, limit = build_rate_scorer(channel, history), math.log(1 - channel.settings.detection_probability)
+    delays = np.array([0.0, channel.own_lag.delay + MAX_LONG_DELAY_TRIALS * channel.trial_seconds])
+
+    def may_cause_all(key: tuple[int, int]) -> bool:
+        """Otherwise the channel has such spikes anyway, and waiting for them would double its holds."""
+        return all(
+            events.mark_pulses(times[is_event], events.list_edges(segment, *key) + delays).all()
+            for segment, times, is_event in history
+        )
+
+    return np.array(
+        [may_cause_all(x) and scorer.score_probe(*x).smallest_change_score > limit for x in keys], bool
+    )
+
+
+def measure_coincidences(channel: ChannelState, fits: Sequence[SegmentFit], tests: Table) -> Coincidences:
+    lag, period_seconds = channel.own_lag, channel.period_seconds
+    positions = {key: index for index, key in enumerate(tests[["sender", "probe"]].tolist())}
+    (scores, residual_scores), is_rate_open = np.zeros((2, len(tests))), np.zeros(len(tests), bool)
+    changes = list_events(channel, fits)
+    keys = events.list_nearby_tests(changes, lag, period_seconds)
+    for sender, probe in keys & positions.keys():
+        residual_scores[positions[sender, probe]] = events.score_coincidence(
+            changes, sender, probe, lag, period_seconds
+        )
+    for fit in fits:
+        sizes = np.abs(fit.coefficients * fit.is_selected)[: len(fit.design.looks)] * fit.design.scale
+        keys.update(fit.design.looks[["sender", "probe"]][sizes > EVENT_SCORE * channel.quiet_scale].tolist())
+    for sender, probe in keys & positions.keys():
+        scores[positions[sender, probe]] = _score_with_responses(channel, fits, changes, sender, probe)
+    if channel.model.sensor.isolated_values:
+        rate_scores, _, smallest_scores, _ = np.transpose(measure_rate_changes(channel, list(positions)))
+        scores = np.maximum(scores, rate_scores)
+        is_rate_open |= smallest_scores > math.log(1 - channel.settings.detection_probability)
+    elif (is_late := _mark_late_extremes(channel, fits, list(positions))).any():
+        return Coincidences(scores, residual_scores, is_rate_open | is_late, changes, has_late_extremes=True)
+    return Coincidences(scores, residual_scores, is_rate_open, changes)

@@ -1,0 +1,145 @@
+"""Find the changes of level and of spread that the fit of one hold leaves unexplained."""
+
+import math
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
+from numpy.typing import NDArray
+from scipy.special import bdtrc
+
+from vantra.detection.channel import ChannelState
+from vantra.detection.evidence import Segment
+from vantra.detection.model import kalman
+from vantra.detection.model.events import mark_pulses
+from vantra.detection.model.raw_scale import (
+    compute_min_scale,
+)
+from vantra.detection.model.regression import SegmentFit
+from vantra.detection.model.responses import MAX_EXCESS_DELAY_TRIALS
+from vantra.detection.readings.exact_values import mark_isolated_readings
+from vantra.detection.rules.coincidence import EVENT_SCORE, compute_min_event
+from vantra.detection.rules.release_levels import MAX_DRIFT_SECONDS, MAX_LEVEL_RANGE
+from vantra.detection.rules.release_steps import ReleaseSteps
+from vantra.experiment.lag import FloatArray
+
+SETTLED_COUNT = 10  # Readings at the end of a washout, after the latest release.
+MEDIAN_LENGTH = 7  # A spike or a step moves no median of this many readings, or of their changes.
+MIN_CALM_FRACTION = 1 / 3  # The scale of `SETTLED_COUNT` normal changes is below this once in 300.
+MIN_RETURN_COUNT = 3  # Abrupt changes at the start of a pulse. A spike makes two.
+# That chance puts so many isolated values outside the second half of a washout. With none in that half, two
+# in the `RISE_COUNT` readings of a pulse suffice.
+MAX_VALUE_PROBABILITY = 0.03
+STEP_SIDE_COUNT = 2  # Readings on each side of a step, so that a spike is none.
+RISE_COUNT = MAX_EXCESS_DELAY_TRIALS + MIN_RETURN_COUNT  # Readings in which they are awaited.
+
+
+def _compute_medians(values: FloatArray) -> FloatArray:
+    return np.asarray(np.median(sliding_window_view(values, min(MEDIAN_LENGTH, len(values))), axis=1))
+
+
+def _estimate_drift(segments: Sequence[Segment]) -> float:
+    """Return the change per second from the first to the last of `segments`, or 0 unless they are near.
+
+    Drift continues between holds, whereas a slow decay starts again in each.
+    """
+    first, last = (x.start + x.get_readings()[0][-1] / 2 for x in (segments[0], segments[-1]))
+    is_near = 0 < last - first < MAX_DRIFT_SECONDS
+    return float((segments[-1].baseline - segments[0].baseline) / (last - first)) if is_near else 0.0
+
+
+class HoldResiduals:
+    """What the fit of one segment leaves unexplained, in the channel's unit. Error codes are included."""
+
+    def __init__(self, channel: ChannelState, fit: SegmentFit) -> None:
+        design, segment, min_event = fit.design, fit.segment, compute_min_event(channel)
+        self._channel, self.fit = channel, fit
+        self.shift_times = design.times[fit.extras[kalman.SHIFTS] * design.scale**2 > min_event**2]
+        ramp = design.columns[:, design.ramp_index] * fit.coefficients[design.ramp_index]
+        self._levels = segment.baseline + design.scale * (design.level + fit.residuals + ramp)
+        self.steps = ReleaseSteps(channel, fit)
+        slopes = 0.0, _estimate_drift(channel.model.segments[-2:])
+        level_range = min(np.ptp(_compute_medians(self._levels - x * design.times)) for x in slopes)
+        self._has_level_changed = bool(len(self.shift_times) or level_range > MAX_LEVEL_RANGE * min_event)
+        times = np.append(design.times, np.frombuffer(segment.code_times, "<f4"))
+        values = np.append(
+            fit.residuals * design.scale, np.frombuffer(segment.code_values) - segment.baseline
+        )
+        self._values = values[times.argsort()]
+        self._times, self._changes = np.sort(times)[1:], np.abs(np.diff(self._values))
+        is_isolated = np.ones(len(times), bool)
+        is_isolated[: len(design.times)] = mark_isolated_readings(channel, segment, design.times)
+        self._is_isolated = is_isolated[times.argsort()][1:]
+        self._min_step = max(EVENT_SCORE * math.sqrt(2) * channel.quiet_scale, min_event)
+        self._max_median_change = _compute_medians(self._changes).max()
+        # By change: the noise of the changes before it. That after the last change follows.
+        sums = np.convolve(self._changes**2, np.ones(SETTLED_COUNT))[: len(self._changes)]
+        self._scales = np.append(0.0, np.sqrt(sums / SETTLED_COUNT / 2)).clip(min=compute_min_scale(channel))
+        self._scales[:SETTLED_COUNT] = math.inf
+        is_abrupt = self._changes > EVENT_SCORE * math.sqrt(2) * self._scales[:-1]
+        self.onset_times = np.array(
+            [
+                x
+                for x in self._times[is_abrupt].tolist()
+                if self.has_noise_returned(x - channel.period_seconds / 2)
+            ]
+        )
+
+    def get_scale(self, end: float) -> float:
+        """Return the noise of the last readings before `end`; infinite if they are too few."""
+        return float(self._scales[self._times.searchsorted(end)])
+
+    def compute_level(self, time: float) -> float:
+        """Return the level of the readings nearest to `time`, without the fitted responses."""
+        return float(np.median(self._levels[np.abs(self.fit.design.times - time).argsort()[:MEDIAN_LENGTH]]))
+
+    def is_steady(self, scale: float) -> bool:
+        """Return whether the level is constant, and no noise of this or another hold far exceeds `scale`."""
+        is_calm = scale < MIN_CALM_FRACTION * self._channel.model.noise.unit
+        return not (self._has_level_changed or is_calm or self._max_median_change > EVENT_SCORE * scale)
+
+    def mark_rises(self, times: FloatArray, starts: FloatArray) -> NDArray[np.bool_]:
+        """Mark the `times` at which a response to one of the pulses at `starts` may begin."""
+        seconds = self._channel.own_lag.total_seconds + RISE_COUNT * self._channel.period_seconds
+        return mark_pulses(times, np.column_stack([starts, starts + seconds]))
+
+    def has_shift(self, start: float) -> bool:
+        """Return whether the level shifts with the pulse at `start`. Noise can misplace a small shift."""
+        starts = np.array([start - STEP_SIDE_COUNT * self._channel.period_seconds, start])
+        return bool(self.mark_rises(self.shift_times, starts).any())
+
+    def has_more_values(self, washout: tuple[float, float], is_at_pulse: bool) -> bool:
+        """Return whether isolated values, such as timeouts, are rarer in the second half of `washout`.
+
+        It is compared with the rise of the pulse that ends it, or else with the rest of the hold.
+        """
+        is_settled = (self._times > sum(washout) / 2) & (self._times < washout[1])
+        is_compared = self.mark_rises(self._times, np.array(washout[1:])) if is_at_pulse else ~is_settled
+        settled, compared = self._is_isolated[is_settled], self._is_isolated[is_compared]
+        if not compared.any():
+            return False
+        count, fraction = settled.sum() + compared.sum(), len(compared) / (len(settled) + len(compared))
+        return bool(bdtrc(compared.sum() - 1, count, fraction) < MAX_VALUE_PROBABILITY)
+
+    def has_gap_ended(self, start: float) -> bool:
+        """Return whether the level has just stepped away, and steps back with the pulse at `start`.
+
+        If a release ends just before a pulse, the fit takes the few readings in between for spikes.
+        """
+        index = int(self._times.searchsorted(start + self._channel.own_lag.delay)) + 1
+        if not SETTLED_COUNT <= index <= len(self._values) - STEP_SIDE_COUNT:
+            return False
+        gap = self._values[index - STEP_SIDE_COUNT : index]
+        sides = np.append(self._values[index - SETTLED_COUNT], self._values[index : index + STEP_SIDE_COUNT])
+        return bool(max(sides.min() - gap.max(), gap.min() - sides.max()) > self._min_step)
+
+    def find_last_change(self, end: float) -> float:
+        """Return the time of the last change before `end` that far exceeds the noise there, or -infinity."""
+        changes = self._changes[: self._times.searchsorted(end)]
+        limit = min(self._min_step, EVENT_SCORE * math.sqrt(2) * self.get_scale(end))
+        return float(self._times[: len(changes)][changes > limit].max(initial=-math.inf))
+
+    def has_noise_returned(self, start: float) -> bool:
+        """Return whether noise far above that of the last readings begins at `start`."""
+        abrupt_times = self._times[self._changes > EVENT_SCORE * math.sqrt(2) * self.get_scale(start)]
+        return bool(self.mark_rises(abrupt_times, np.array([start])).sum() >= MIN_RETURN_COUNT)

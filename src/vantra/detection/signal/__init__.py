@@ -1,1 +1,0 @@
-"""The model of a channel: its readings, sensor, noise and responses."""
