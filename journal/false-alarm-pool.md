@@ -57,8 +57,11 @@ Let a receiver's balance B be its pool less its debt, and let G be its `granted`
 | A guardrail, a veto or a failed edge ends a train. | The grant is spent, because the trains that escape are not a random sample. |
 | Any other void | Nothing is tested, and the grant returns through G. |
 
-Two assumptions are as before. A cleared pair passes on 90% of its budget, because some cleared pairs have a coupling below `min_effect` and own none. And a pair that a sweep opens again
-gets a new budget, which its receiver's pool covers only as far as it can.
+One assumption remains: a cleared pair passes on 90% of its budget, because some cleared pairs have a coupling below `min_effect` and own none.
+
+A pair that a change or a retest opens again within a sweep keeps what is left of its budget, which is nothing after a clearance. It confirms with grants from its receiver's pool.
+It used to take a new budget from that pool, as far as the pool reached. That created budget once the pool was spent: a receiver that owned 0.010 could lose 0.027 after two reopenings.
+Taking only what the pool has would not be exact either, because other receivers may have borrowed it.
 
 ## At most 1% of the reported couplings
 

@@ -5,8 +5,16 @@ import pytest
 from msgspec.structs import replace
 
 from tests.detection.sweeps import MODEL, ChangingSweep, build_coupling, build_scenario
+from vantra.detection.confirmation.budget import build_report, charge_aborted_train
 from vantra.detection.decisions import Decisions
-from vantra.detection.evidence import LOOK_DTYPE, decode_evidence
+from vantra.detection.evidence import (
+    LOOK_DTYPE,
+    Attempt,
+    Evidence,
+    PairEvidence,
+    decode_evidence,
+    store_evidence,
+)
 from vantra.detection.ledger import Ledger
 from vantra.fleet.model import Channel, Settings
 from vantra.planning.rounds.planner import LoopConstraint
@@ -29,6 +37,40 @@ def test_pairs_that_one_sweep_opens_again_do_not_enlarge_its_false_alarm_budget(
         sweep.run_rounds()
         sweep.reopen_pairs("a", list("bcde"))
         assert 0 < sum_budgets(sweep.states["a"]) <= initial_budget * (1 + 1e-9)
+
+
+@pytest.mark.parametrize("senders", ["bcde", "bcdef"])
+def test_reopened_pairs_get_no_budget_after_their_pool_is_spent(senders):
+    sweep = ChangingSweep(build_scenario("abcdef", []), 0)
+    sweep.run_rounds()
+    evidence = decode_evidence(sweep.states["a"])
+    evidence.false_alarm_pool = 1e-5
+    sweep.states["a"] = store_evidence(sweep.states["a"], evidence)
+    sweep.reopen_pairs("a", list(senders))
+    assert sum_budgets(sweep.states["a"]) == pytest.approx(1e-5)
+
+
+def test_reopened_pair_confirms_a_new_coupling_with_the_pool():
+    sweep = ChangingSweep(build_scenario("ab", []), 0)
+    sweep.run_rounds()
+    sweep.change_scenario(build_scenario("ab", [build_coupling("ba", 4)]), ["b"])
+    assert sweep.get_pair("b", "a").false_alarm_budget == 0
+    assert sweep.run_rounds()["b", "a"].coupled
+
+
+def test_pair_that_a_retest_opens_late_gets_the_budget_of_that_sweep():
+    sweep = ChangingSweep(build_scenario("abc", []), 0)
+    sweep.run_rounds()
+    sweep.start_retest("a", ["b"])
+    sweep.reopen_pairs("a", ["c"])
+    assert sweep.get_pair("c", "a").false_alarm_budget == Settings().false_alarm_rate
+
+
+def test_aborted_train_of_a_new_attempt_spends_its_grant():
+    pair = PairEvidence("b", 0.001, attempt=Attempt(0, 0, 1.0, 0.01, 0.01, 0.0))
+    evidence = Evidence(pairs=[pair])
+    charge_aborted_train(evidence, pair, 0.001, 0.2)
+    assert (pair.attempt, build_report(evidence).balance) == (None, pytest.approx(-0.2))
 
 
 def test_looks_of_a_removed_probe_are_no_longer_evidence():

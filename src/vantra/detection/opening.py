@@ -125,7 +125,7 @@ def _keep_readings(model: ChannelModel, senders: Mapping[int, float]) -> bool:
     return bool(segments)
 
 
-def _restart_pair(pair: PairEvidence, false_alarm_budget: float, amplitude: float = 1.0) -> PairEvidence:
+def _restart_pair(pair: PairEvidence, false_alarm_budget: float, amplitude: float) -> PairEvidence:
     """Return `pair` without evidence, apart from the times of its responses, which outlast a sweep."""
     return PairEvidence(
         pair.sender,
@@ -187,22 +187,22 @@ def _rebuild_model(
     return model
 
 
-def _rebuild_pairs(old: Evidence, changes: _PairChanges, rate: float) -> tuple[list[PairEvidence], float]:
-    """Return the pairs and the false-alarm pool. `rate` is a new pair's budget."""
-    opened, pairs = changes.opened, []
+def _rebuild_pairs(old: Evidence, changes: _PairChanges, rate: float) -> list[PairEvidence]:
+    """A pair gets the false-alarm budget `rate` once in a sweep, however often that sweep opens it (P6).
+
+    A cleared pair has passed its budget to the pool, so it confirms with grants from there.
+    """
+    pairs = []
     for pair in old.pairs:
-        sender = pair.sender
-        if sender in opened and sender in changes.usable:  # Its attempt is forfeited, and the debit stays.
+        sender, budget = pair.sender, rate if changes.is_new_sweep else min(pair.false_alarm_budget, rate)
+        if sender in changes.opened and sender in changes.usable:
+            # Its attempt is forfeited, and the debit stays. The pool of a withdrawn clearance does not.
+            budget = pair.false_alarm_budget or rate
             pair = replace(pair, attempt=None, experiment_count=0, empty_count=0)
-        elif sender in opened:
-            pair = _restart_pair(pair, rate)
         elif sender in changes.restarted:
-            pair = _restart_pair(pair, pair.false_alarm_budget, pair.amplitude)
-        pairs.append(pair)
-    has_kept_pairs = bool(changes.indexes.keys() - opened - changes.joined)
-    pool = old.false_alarm_pool if has_kept_pairs and not changes.is_new_sweep else 0.0
-    # A cleared pair gave its budget to the pool, so a pair that is opened again takes its new one from there.
-    return pairs, max(pool - sum(rate - x.false_alarm_budget for x in old.pairs if x.sender in opened), 0.0)
+            pair = _restart_pair(pair, budget, 1.0 if sender in changes.opened else pair.amplitude)
+        pairs.append(replace(pair, false_alarm_budget=budget))
+    return pairs
 
 
 def _list_incomplete_senders(topology: Topology, evidence: Evidence) -> set[str]:
@@ -250,7 +250,7 @@ def rebuild_evidence(
     verdicts = {verdict.sender: verdict for verdict in state.verdicts}
     uncleared = {x for x in indexes if x not in verdicts or verdicts[x].coupled}
     models = [_rebuild_model(topology, loop, channel, old, changes, uncleared) for channel in loop.channels]
-    pairs, pool = _rebuild_pairs(old, changes, rate)
+    pairs = _rebuild_pairs(old, changes, rate)
     for sender in restarted & verdicts.keys():
         _keep_response_times(topology, pairs[indexes[sender]], verdicts[sender])
     if is_new_sweep or not is_compatible:
@@ -262,7 +262,7 @@ def rebuild_evidence(
         old,
         channels=models,
         pairs=pairs,
-        false_alarm_pool=pool,
+        false_alarm_pool=0.0 if is_new_sweep else old.false_alarm_pool,
         false_alarm_account=FalseAlarmAccount() if is_new_sweep else old.false_alarm_account,
         opened_at=started_at if is_new_sweep or not old_state.version else old.opened_at,
         carried_since=carried,

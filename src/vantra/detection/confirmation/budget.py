@@ -63,8 +63,8 @@ def start_attempt(
 def charge_aborted_train(
     evidence: Evidence, pair: PairEvidence, false_alarm_rate: float, grant: float
 ) -> None:
-    """Spend the level of a train that is not tested."""
-    if pair.attempt is None:
+    """Spend the level of a train that is not tested. One with a `grant` was planned for a new attempt."""
+    if pair.attempt is None or grant:
         start_attempt(evidence, pair, 0, 0, 0.0, false_alarm_rate, grant)
     pair.attempt = None
 
