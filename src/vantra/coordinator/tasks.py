@@ -27,6 +27,20 @@ async def run_inline(function: Callable[..., Result], /, *arguments: Any) -> Res
     return function(*arguments)
 
 
+def limit_calls(run_blocking: RunBlocking, max_count: int) -> RunBlocking:
+    """Return a `RunBlocking` that runs at most `max_count` functions at a time.
+
+    After each system call, the event loop competes with every busy thread for the interpreter lock.
+    """
+    semaphore = asyncio.Semaphore(max_count)
+
+    async def run_limited(function: Callable[..., Result], /, *arguments: Any) -> Result:
+        async with semaphore:
+            return await run_blocking(function, *arguments)
+
+    return run_limited
+
+
 async def wait_for_event(event: asyncio.Event, timeout_seconds: float) -> None:
     """Return when `event` is set or `timeout_seconds` of event-loop time have passed."""
     with suppress(TimeoutError):

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import Counter
-from collections.abc import Collection, Mapping
+from collections.abc import Callable, Collection, Mapping
 
 from msgspec.structs import replace
 
@@ -159,6 +159,19 @@ class LoopAbsences:
     async def wait_for_return(self, context: SweepContext) -> None:
         batches = [] if context.control.active_sweep else [self._record_new_loops(context)]
         await run_until_first_returns(self._poll_returns(context), *batches)
+
+    async def follow_returns(self, context: SweepContext, on_resume: Callable[[], object]) -> None:
+        """Open the pairs of returned loops beside the rounds of a full sweep, until cancelled."""
+        while True:
+            await self._poll_returns(context)
+            await self.resume_returned_loops(context)
+            on_resume()
+
+    async def resume_returned_loops(self, context: SweepContext) -> None:
+        if self._unsaved_spans:
+            await self._save_spans(context)
+        if loop_ids := self.list_returned_loops(context):
+            await self.measure_returned_loops(context, loop_ids)
 
     async def _record_new_loops(self, context: SweepContext) -> None:
         """The loops of a batch count as absent, so that their pairs are measured once they are online."""

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 
 from vantra.coordinator.sweeps.component_timing import ComponentTiming
 from vantra.coordinator.sweeps.progress import ComponentProgress
+from vantra.coordinator.tasks import RunBlocking
 from vantra.detection.receiver import summarize_channels
 from vantra.planning.sweeps.deadline import count_active_seconds
 from vantra.planning.sweeps.effort import ComponentEffort
@@ -32,6 +33,7 @@ from vantra.protocol.verdicts import ReceiverDemand, UndecidedReason
 class ComponentForecaster:
     timing: ComponentTiming
     rules: SweepRules
+    run_blocking: RunBlocking
     _overruns: OverrunFilter = field(default_factory=OverrunFilter)
 
     async def update_progress(
@@ -81,7 +83,7 @@ class ComponentForecaster:
         timing, component, publisher = self.timing, self.timing.component, self.timing.publisher
         if (deadline := timing.find_deadline()) == math.inf:
             return {}
-        run_blocking, now = timing.cluster.run_blocking, timing.cluster.service_clock.get_time()
+        run_blocking, now = self.run_blocking, timing.cluster.service_clock.get_time()
         later_seconds = FOLLOWING_SWEEP_COUNT * (publisher.sweep.deadline_seconds or 0.0)
         seconds = timing.compute_remaining_seconds() + later_seconds
         budgets = await run_blocking(

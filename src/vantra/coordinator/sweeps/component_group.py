@@ -12,10 +12,16 @@ from vantra.coordinator.sweeps.component_runner import ComponentRunner
 from vantra.coordinator.sweeps.context import ClusterState, SweepContext
 from vantra.coordinator.sweeps.progress import ProgressPublisher
 from vantra.coordinator.sweeps.work import PairWork
+from vantra.coordinator.tasks import limit_calls, wait_for_event
 from vantra.planning.sweeps.ledger import RoundUsage
 from vantra.planning.sweeps.partitions import Partition, split_partitions
 from vantra.planning.sweeps.reservations import Reservations
 from vantra.protocol.sweeps import Sweep
+
+# Fleet versions that no runner waits for take at most about this fraction of the time to split.
+MAX_SPLIT_FRACTION = 0.1
+# A second thread runs while the first is in a compiled kernel. Eight delay a heartbeat by seconds.
+PLANNING_THREAD_COUNT = 2
 
 Finisher = tuple[ActiveRound, asyncio.Task[RoundUsage]]
 
@@ -36,6 +42,11 @@ class ComponentGroup:
         self._components: dict[str, Component] = {}
         self._ids_by_resource: dict[str, list[str]] = {}  # Of the components whose topologies have it.
         self._runners: dict[str, ComponentRunner] = {}  # Those that are running.
+        self._unchecked_ids: set[str] = set()  # Those that may have open pairs, and no runner.
+        self._has_changed = asyncio.Event()
+        self._has_idle_component = asyncio.Event()
+        self._split_seconds = 0.0  # Event-loop time, for the last version.
+        self.run_planning = limit_calls(lambda *x: cluster.run_blocking(*x), PLANNING_THREAD_COUNT)
 
     def list_fleet_versions(self) -> list[int]:
         return [runner.fleet.version for runner in self._runners.values()]
@@ -51,6 +62,12 @@ class ComponentGroup:
         for component in self._components.values():
             component.has_new_conditions.set()
 
+    def check_components(self) -> None:
+        """Call after pairs were opened, so that finished and stalled components measure them."""
+        self._unchecked_ids.update(self._parts)
+        self._has_changed.set()
+        self.notify_components()
+
     async def run_components(
         self,
         context: SweepContext,
@@ -61,7 +78,7 @@ class ComponentGroup:
         finishers: Sequence[Finisher],
     ) -> None:
         """Return once no component has an open pair. A runner first waits for its rounds in `finishers`."""
-        has_changed, unchecked_ids, is_first = asyncio.Event(), set[str](), True
+        has_changed, unchecked_ids, is_first = self._has_changed, self._unchecked_ids, True
         finishers_by_id: dict[str, list[Finisher]] = {}
 
         async def run_runner(runner: ComponentRunner, own_finishers: list[Finisher]) -> None:
@@ -76,17 +93,19 @@ class ComponentGroup:
             if runner.fleet is not context.fleet or work.select_open_demands(component.receiver_topology):
                 unchecked_ids.add(component.id)
             has_changed.set()
+            self._has_idle_component.set()
 
         context.add_listener(has_changed.set)
         try:
             async with asyncio.TaskGroup() as group:
                 while True:
                     has_changed.clear()
+                    self._has_idle_component.clear()
                     if await self._load_fleet(context, fleet := context.fleet, publisher.sweep) or is_first:
                         unchecked_ids.update(self._parts)
                     if is_first:
                         finishers_by_id = self._group_finishers(finishers)
-                    unchecked_ids &= self._parts.keys()
+                    unchecked_ids.intersection_update(self._parts)
                     outdated = [
                         x.component.partition for x in self._runners.values() if not self._update_runner(x)
                     ]
@@ -110,6 +129,9 @@ class ComponentGroup:
                     is_first = False
                     if self._runners or unchecked_ids or fleet is not context.fleet:
                         await has_changed.wait()
+                        if self._runners and self._split_seconds:
+                            seconds = self._split_seconds / MAX_SPLIT_FRACTION
+                            await wait_for_event(self._has_idle_component, seconds)
                     elif reopened_ids := await self._share_lag_policies(work):
                         unchecked_ids.update(reopened_ids)
                     else:
@@ -140,7 +162,10 @@ class ComponentGroup:
         assignment = await self._assignments.load_assignment(context, fleet.topology, sweep)
         if self._fleet is fleet and self._assignment == assignment:
             return False
+        get_time = asyncio.get_running_loop().time
+        started_at = get_time()
         parts = await self._cluster.run_blocking(split_partitions, fleet.topology, assignment, self._parts)
+        self._split_seconds = get_time() - started_at
         self._fleet, self._assignment, self._parts = fleet, assignment, parts
         for component in self._components.values():
             if component.partition is not parts.get(component.id):
@@ -163,7 +188,7 @@ class ComponentGroup:
         old, part = self._components.get(component_id), self._parts[component_id]
         if old and old.partition is part:
             return old
-        component = await self._cluster.run_blocking(Component, component_id, part)
+        component = await self.run_planning(Component, component_id, part)
         if old:
             component.projections = old.projections
         self._components[component_id] = component

@@ -3,13 +3,13 @@
 Each step reads the stored state and acts on it until that state changes or a write fails. All that a step
 needs is in the store, so a store error, an operator's command and a failover are handled in the same way:
 by starting the next step. Saved rounds continue in the meantime. A fleet change ends no step: it is activated
-and reconciled beside the rounds.
+and reconciled beside the rounds. Nor does the return of a loop during a full sweep.
 """
 
 import asyncio
 import logging
 import random
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 
 from msgspec.structs import replace
 
@@ -39,7 +39,7 @@ from vantra.coordinator.sweeps.operations import (
 from vantra.coordinator.sweeps.progress import ProgressPublisher
 from vantra.coordinator.sweeps.receivers import SweepReceivers
 from vantra.coordinator.sweeps.reconciliation import FleetReconciler
-from vantra.coordinator.sweeps.rounds import SweepRounds
+from vantra.coordinator.sweeps.rounds import SweepRounds, compute_report_timeout
 from vantra.coordinator.sweeps.work import PairWork
 from vantra.coordinator.tasks import supervise_job
 from vantra.fleet.topology import Topology
@@ -144,6 +144,12 @@ class SweepDriver:
             await run_until_first_returns(
                 self._wait_for_change(control_guard), self._open_pairs(context, sweep)
             )
+        elif sweep and _is_running_full_sweep(sweep):
+            await run_until_first_returns(
+                self._wait_for_change(control_guard),
+                self._wait_for_clock_step(context),
+                self._run_sweep(context, sweep),
+            )
         elif returned_loops := self._absences.list_returned_loops(context):
             await run_until_first_returns(
                 self._wait_for_change(control_guard),
@@ -240,18 +246,26 @@ class SweepDriver:
             previous.cost if previous else None,
             await self._cluster.sweeps.repository.load_efforts(),
         )
-        initial_fleet = context.fleet
+        initial_fleet, follows_returns = context.fleet, _is_running_full_sweep(sweep)
         await run_until_first_returns(
             self._run_components(context, publisher, active_rounds),
             self._reconciler.follow_fleet(context),
             publisher.run(),
             *([self._wait_for_changed_case(context, initial_fleet)] if sweep.diagnosis else []),
+            *(
+                [self._absences.follow_returns(context, self._components.check_components)]
+                if follows_returns
+                else []
+            ),
         )
         await self._reconciler.reconcile_receivers(context)
-        if context.fleet is not initial_fleet:
+        if follows_returns:
+            await self._absences.resume_returned_loops(context)
+        if follows_returns or context.fleet is not initial_fleet:
             is_open = sweep.state is SweepState.RUNNING and work.select_open_demands(context.fleet.topology)
             if sweep.diagnosis or is_open:
                 return
+        if context.fleet is not initial_fleet:
             publisher.scope_size = await self._count_scope(context, sweep)
         if await self._lost_pairs.reopen_missing_pairs(context.fleet, sweep):
             return
@@ -308,7 +322,13 @@ class SweepDriver:
 
         async def wait_for_changes() -> None:
             await self._activator.wait_for_activation()
-            await context.wait_for_fleet(cluster.fleets.version)
+            # A slow reconciliation gets a part of the rest. A save cancels what its version forbids.
+            speed = cluster.service_clock.speed
+            with suppress(TimeoutError):
+                async with asyncio.timeout(
+                    compute_report_timeout(context.fleet.topology.settings, speed) / speed / 2
+                ):
+                    await context.wait_for_fleet(cluster.fleets.version)
 
         async def create_runner(component: Component, fleet: FleetVersion) -> ComponentRunner:
             topology = component.topology
@@ -326,6 +346,7 @@ class SweepDriver:
                 self._rng,
                 publisher.efforts.get(component.id, ComponentEffort(0)),
                 wait_for_changes,
+                self._components.run_planning,
             )
 
         rules = SweepRules(context.control.policy, ledger)
@@ -398,6 +419,10 @@ class SweepDriver:
         self._receivers.has_progress.set()
         self._diagnosis.has_progress.set()
         self._components.notify_components()
+
+
+def _is_running_full_sweep(sweep: Sweep) -> bool:
+    return sweep.kind == "full" and sweep.state is SweepState.RUNNING
 
 
 def _find_release_time(topology: Topology, ledger: SweepLedger) -> float:

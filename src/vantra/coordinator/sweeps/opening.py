@@ -28,6 +28,10 @@ CONCURRENT_BATCHES = 2  # One is transformed while the other is saved.
 
 # Maps a receiver's id and state to its new state, or to None for no change.
 Transform = Callable[[str, ReceiverState | None], ReceiverState | None]
+# Gets a batch after it was loaded. Returns those to change, their topology and transform, and more compares.
+SelectBatch = Callable[
+    [list[StoredReceiver]], Awaitable[tuple[list[StoredReceiver], Topology, Transform, list[Compare]]]
+]
 _Result = TypeVar("_Result")
 
 
@@ -74,6 +78,15 @@ class ReceiverUpdater:
         self, topology: Topology, receiver_ids: Sequence[str], transform: Transform
     ) -> None:
         """`transform` may be applied twice to a receiver, after a write with an unknown outcome."""
+
+        async def select_all(
+            batch: list[StoredReceiver],
+        ) -> tuple[list[StoredReceiver], Topology, Transform, list[Compare]]:
+            return batch, topology, transform, []
+
+        await self.update_selected_receivers(receiver_ids, select_all)
+
+    async def update_selected_receivers(self, receiver_ids: Sequence[str], select_batch: SelectBatch) -> None:
         starts = iter(range(0, len(receiver_ids), BATCH_SIZE))
         store = BatchingStore(self.receivers.store)
 
@@ -82,7 +95,7 @@ class ReceiverUpdater:
                 remaining = receiver_ids[start : start + BATCH_SIZE]
                 while remaining:
                     try:
-                        remaining = await self._update_batch(topology, remaining, transform, store)
+                        remaining = await self._update_batch(remaining, select_batch, store)
                     except StoreUnavailableError:
                         await asyncio.sleep(RETRY_SECONDS)
 
@@ -92,20 +105,23 @@ class ReceiverUpdater:
             merging.cancel()
 
     async def _update_batch(
-        self, topology: Topology, receiver_ids: Sequence[str], transform: Transform, store: BatchingStore
+        self, receiver_ids: Sequence[str], select_batch: SelectBatch, store: BatchingStore
     ) -> list[str]:
         """Return the receivers whose state has changed meanwhile.
 
         A request costs more than a transform, so all saves take each step together, and share its requests.
         """
         writes: list[tuple[StoredReceiver, ReceiverWrite]] = []
-        for stored in await self.receivers.load_receivers(receiver_ids):
+        batch, topology, transform, compares = await select_batch(
+            await self.receivers.load_receivers(receiver_ids)
+        )
+        for stored in batch:
             if write := await self.run_blocking(_prepare_update, topology, stored, transform):
                 writes.append((stored, write))
                 await asyncio.sleep(0)
         await _gather_results(self.receivers.save_evidence(write, stored.base) for stored, write in writes)
         revisions = await _gather_results(
-            ReceiverRepository(store).commit_write(write, stored.revision, self.compares, ())
+            ReceiverRepository(store).commit_write(write, stored.revision, [*self.compares, *compares], ())
             for stored, write in writes
         )
         if None in revisions:

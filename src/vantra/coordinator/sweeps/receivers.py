@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from functools import partial
 
 import msgspec
@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from vantra.coordinator.sweeps.context import ClusterState
 from vantra.coordinator.sweeps.opening import ReceiverUpdater
 from vantra.coordinator.sweeps.receiver_changes import reconcile_receiver
-from vantra.coordinator.sweeps.shared_lock import SharedLock
+from vantra.coordinator.sweeps.reconciled_updates import LayoutTransform, ReconciledUpdater
 from vantra.detection.receiver import abandon_pairs, apply_lag_policies, open_pairs, resume_pairs
 from vantra.detection.reconfiguration import (
     apply_hold_cap,
@@ -38,12 +38,11 @@ class SweepReceivers:
     def __init__(self, cluster: ClusterState, fence: Compare, false_alarms: FalseAlarmPool) -> None:
         self.has_progress = asyncio.Event()
         self.fleet = cluster.fleets.current  # The driver sets the version whose pairs the states hold.
-        # A reconciliation holds it exclusively, so that no other update uses a version that a state has left.
-        self.fleet_lock = SharedLock()
         self._cluster = cluster
         self._fence = fence
         self._false_alarms = false_alarms
         self._updater = ReceiverUpdater(cluster.receivers, [fence], cluster.run_blocking)
+        self._reconciled_updater = ReconciledUpdater(cluster.fleets, self._updater)
         self._mirror = Mirror(cluster.store, DEMAND_PREFIX, decode_demand, self._count_change)
         self.demands = self._mirror.values
         self._lag_totals: LagTotals = {}
@@ -118,7 +117,7 @@ class SweepReceivers:
 
     async def rebuild_demands(self, topology: Topology, receiver_ids: Sequence[str]) -> None:
         """Derive the demands from the states again, in the layout of this release and of `fleet`."""
-        await self.update_receivers(
+        await self._update_idle_receivers(
             receiver_ids,
             lambda current, x, state: state and open_pairs(current, x, state, state.sweep_id, ()),
         )
@@ -134,12 +133,15 @@ class SweepReceivers:
             if cap != demand.max_hold_seconds and presence.is_online(loop_id):
                 caps[loop_id] = cap
         if caps:
-            await self.update_receivers(
+            await self._update_idle_receivers(
                 list(caps), lambda current, x, state: state and apply_hold_cap(current, state, caps[x])
             )
 
     async def update_lag_policies(self, topology: Topology, is_final: bool) -> bool:
-        """Apply what the couplings show of each kind of resource. Return whether anything changed."""
+        """Apply what the couplings show of each kind of resource. Return whether anything changed.
+
+        A receiver that is being reconciled is skipped, if a later round will cause another call.
+        """
         demands = [demand for x in topology.loops if (demand := self.demands.get(x))]
         try:
             changes = await self._cluster.run_blocking(update_policies, demands, is_final, self._lag_totals)
@@ -148,14 +150,20 @@ class SweepReceivers:
             return True
         if changes:
             now = self._cluster.service_clock.get_time()
-            async with self.fleet_lock.acquire_shared():
-                fleet = self.fleet
-                changes = {x: policies for x, policies in changes.items() if x in fleet.topology.loops}
-                remaining_ids = await self._cluster.policy_updates.share_changes(
-                    fleet.version, changes, self._mirror.revisions, is_final, now, self._fence
-                )
-            await self.update_receivers(
-                remaining_ids,
+            revisions = {x: self._mirror.revisions.get(x, 0) for x in changes}
+            layouts = await self._reconciled_updater.load_layouts()  # It must follow the demands' revisions.
+            fleet = layouts.reconciled
+            idle = {
+                x: y
+                for x, y in changes.items()
+                if x in fleet.topology.loops and not layouts.is_reconciling(x)
+            }
+            remaining_ids = await self._cluster.policy_updates.share_changes(
+                fleet.version, idle, revisions, is_final, now, self._fence
+            )
+            is_last = is_final or not any(x.open_count for x in demands)
+            await (self.update_receivers if is_last else self._update_idle_receivers)(
+                [*remaining_ids, *(x for x in changes if x not in idle)],
                 lambda current, x, state: (
                     state and apply_lag_policies(current, state, changes[x], is_final, now)
                 ),
@@ -181,10 +189,13 @@ class SweepReceivers:
     async def resume_pairs(
         self, topology: Topology, sweep: Sweep, senders: Mapping[str, Collection[str]]
     ) -> None:
-        await self.update_receivers(
-            sorted(senders),
-            lambda current, x, state: resume_pairs(current, x, state, sweep.id, senders[x], sweep.started_at),
-        )
+        def resume_receiver(
+            current: Topology, receiver: str, state: ReceiverState | None
+        ) -> ReceiverState | None:
+            remaining_senders = set(senders[receiver]).intersection(current.list_senders(receiver))
+            return resume_pairs(current, receiver, state, sweep.id, remaining_senders, sweep.started_at)
+
+        await self.update_receivers(sorted(senders), resume_receiver)
 
     async def abandon_pairs(
         self, topology: Topology, reasons: Mapping[str, Mapping[str, UndecidedReason]]
@@ -204,7 +215,7 @@ class SweepReceivers:
         )
 
     async def reconcile_fleet(self, pairs: ChangedPairs, new_version: int, compares: list[Compare]) -> None:
-        """Needs `fleet_lock`. The other nodes save their share only while `compares` are true."""
+        """The head must name `new_version` as reconciling. Other nodes save under `compares`."""
         new = pairs.new
 
         def inherit_as_receiver(receiver: str, state: ReceiverState | None) -> ReceiverState | None:
@@ -227,16 +238,12 @@ class SweepReceivers:
         await self._updater.update_receivers(new, remaining_ids, partial(reconcile_receiver, pairs))
         await self._wait_for_barrier()
 
-    async def update_receivers(
-        self,
-        receiver_ids: Sequence[str],
-        transform: Callable[[Topology, str, ReceiverState | None], ReceiverState | None],
-    ) -> None:
-        """`transform` gets the topology of `fleet`, which may be newer than the caller's."""
-        async with self.fleet_lock.acquire_shared():
-            topology = self.fleet.topology
-            receiver_ids = [x for x in receiver_ids if x in topology.loops]
-            await self._updater.update_receivers(topology, receiver_ids, partial(transform, topology))
+    async def update_receivers(self, receiver_ids: Sequence[str], transform: LayoutTransform) -> None:
+        await self._reconciled_updater.update_receivers(receiver_ids, transform)
+        await self._wait_for_barrier()
+
+    async def _update_idle_receivers(self, receiver_ids: Sequence[str], transform: LayoutTransform) -> None:
+        await self._reconciled_updater.update_idle_receivers(receiver_ids, transform)
         await self._wait_for_barrier()
 
     def _count_change(self, receiver: str, old: ReceiverDemand | None, new: ReceiverDemand | None) -> None:

@@ -76,18 +76,17 @@ class FleetReconciler:
         sweep = control.active_sweep if control.is_opened else None
         sweep = None if sweep and sweep.diagnosis else sweep  # A diagnosis opens no pair.
         pairs = await cluster.receiver_changes.load_pairs(old.version, fleet.version, sweep)
-        async with self._receivers.fleet_lock.acquire_exclusively():
-            if pairs.receiver_ids:
-                await self._update_head(
-                    lambda head: replace(head, reconciling_version=fleet.version), context.compares
-                )
-                await self._receivers.reconcile_fleet(pairs, fleet.version, context.compares)
-                await cluster.amplitudes.delete_outdated_amplitudes(cluster.fleets.topology, context.compares)
+        if pairs.receiver_ids:
             await self._update_head(
-                lambda head: replace(head, reconciled_version=fleet.version, reconciling_version=0),
-                context.compares,
+                lambda head: replace(head, reconciling_version=fleet.version), context.compares
             )
-            self._set_fleet(context, fleet)
+            await self._receivers.reconcile_fleet(pairs, fleet.version, context.compares)
+            await cluster.amplitudes.delete_outdated_amplitudes(cluster.fleets.topology, context.compares)
+        await self._update_head(
+            lambda head: replace(head, reconciled_version=fleet.version, reconciling_version=0),
+            context.compares,
+        )
+        self._set_fleet(context, fleet)
 
     def _set_fleet(self, context: SweepContext, fleet: FleetVersion) -> None:
         self._receivers.fleet = fleet
