@@ -171,7 +171,7 @@ def test_alias_expansion_is_limited():
     [
         (0, 1, "loops has 0 entries"),
         (1001, 1, "resource 'r0' has 1,001 loops: the limit is 1,000"),
-        (1000, 11, "10,989,000 ordered pairs"),
+        (1000, 21, "20,979,000 ordered pairs"),
         (1000, 3, "loop 'l0': the number of senders that reach it is 2997: the limit is 2000"),
         (1000, 1, "summed over its channels, is 31968: the limit is 30000"),
         (2, 33, "exclusion groups is 33: the limit is 32"),

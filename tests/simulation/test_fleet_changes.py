@@ -110,8 +110,9 @@ class ScriptedService:
                 return await self.edit_fleet(edit)
         return FleetUpdate(len(self.fleets), difference, is_pending=self.delay_seconds > 0)
 
-    async def fetch_fleet(self):
-        return [x for time, x in self.fleets if time <= self.event_loop.now - self.delay_seconds][-1]
+    async def fetch_loops(self, loop_ids):
+        fleet = [x for time, x in self.fleets if time <= self.event_loop.now - self.delay_seconds][-1]
+        return [loop for loop in fleet.loops if loop.id in loop_ids]
 
     async def release_quarantines(self, loop_ids):
         return ()

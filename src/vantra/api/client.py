@@ -18,6 +18,8 @@ PROBE_TIMEOUT_SECONDS = 4.0
 PROBE_STAGGER_SECONDS = 0.15
 HEDGE_SECONDS = 0.5
 UPLOAD_CHUNK_BYTES = 64 * 1024
+# A node parses, validates and saves a fleet at four times this rate, and is silent meanwhile.
+PROCESSED_BYTES_PER_SECOND = 1e6
 
 Query = Mapping[str, object]
 Result = TypeVar("Result")
@@ -191,12 +193,15 @@ class ApiClient:
         }
         headers = self._headers | ({} if data is None else {"Content-Length": str(len(data))})
         is_waiting = True
+        read_seconds = self._timeout_seconds + len(data or b"") / PROCESSED_BYTES_PER_SECOND
 
         async def iterate_chunks(body: bytes) -> AsyncIterator[bytes]:
             """aiohttp's read timeout starts only after the body, so each chunk gets its own."""
             for start in range(0, len(body), UPLOAD_CHUNK_BYTES):
                 if is_waiting and not timeout.expired():
-                    timeout.reschedule(asyncio.get_running_loop().time() + self._timeout_seconds)
+                    is_last = start + UPLOAD_CHUNK_BYTES >= len(body)
+                    seconds = read_seconds if is_last else self._timeout_seconds
+                    timeout.reschedule(asyncio.get_running_loop().time() + seconds)
                 yield body[start : start + UPLOAD_CHUNK_BYTES]
 
         try:
@@ -207,6 +212,7 @@ class ApiClient:
                     params=parameters,
                     data=iterate_chunks(data) if data else None,
                     headers=headers,
+                    timeout=aiohttp.ClientTimeout(connect=CONNECT_TIMEOUT_SECONDS, sock_read=read_seconds),
                     allow_redirects=False,
                     middlewares=() if method == "GET" else (_prevent_resend,),
                 )

@@ -20,8 +20,7 @@ class PeerClient:
         self, node_name: str, peer_urls: Mapping[str, str], credential: str, ca_file: str | None
     ) -> None:
         self.node_name = node_name
-        self.peer_names = list(peer_urls)
-        self._urls = peer_urls
+        self.set_peer_urls(peer_urls)
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(
                 ssl=create_ssl_context(ca_file) or True, limit=0, keepalive_timeout=KEEPALIVE_SECONDS
@@ -30,7 +29,13 @@ class PeerClient:
             timeout=aiohttp.ClientTimeout(),
         )
 
+    def set_peer_urls(self, peer_urls: Mapping[str, str]) -> None:
+        self.peer_names = list(peer_urls)
+        self._urls = peer_urls
+
     async def send_request(self, node_name: str, method_name: str, data: bytes) -> bytes:
+        if node_name not in self._urls:
+            raise StoreUnavailableError(f"node {node_name!r} has no known address")
         url = self._urls[node_name] + PEER_PATH
         try:
             async with self._session.post(

@@ -38,6 +38,7 @@ from vantra.api.logs import configure_logging
 from vantra.api.memory import GC_THRESHOLDS, MemoryReclaimer
 from vantra.api.metrics import WorkerMetrics
 from vantra.api.pauses import PauseMonitor
+from vantra.api.peer_addresses import PeerAddresses
 from vantra.api.peer_client import PeerClient
 from vantra.api.peer_revocations import PeerRevocations
 from vantra.api.routing import MemberProbe, Services
@@ -67,6 +68,7 @@ SHUTDOWN_TIMEOUT_SECONDS = 1.5
 THREAD_SWITCH_SECONDS = 0.0005
 ITEM_STORE_FILE = "evidence/items.sqlite"
 UNDO_LOG_FILE = "snapshots/undo-log.sqlite"
+JOINED_NODES_FILE = "joined-nodes.json"
 _BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 
 
@@ -87,6 +89,8 @@ async def open_worker(
     services = _create_services(
         settings, store, probe_member, get_access_error, node_credential, peer_client, item_store, undo_log
     )
+    cache_path = Path(settings.state_directory, JOINED_NODES_FILE)
+    PeerAddresses(services.coordinator, peer_client, services.stop_forwarder, peer_urls, cache_path)
     runner = web.AppRunner(
         create_application(services),
         access_log=None,

@@ -17,6 +17,7 @@ _COMMAND_MODULES = (
     "load",
     "plan",
     "cluster",
+    "nodes",
     "credentials",
     "fleet",
     "sweeps",

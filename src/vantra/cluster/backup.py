@@ -21,6 +21,7 @@ from vantra.cluster.key_rotation import build_retirement_puts
 from vantra.cluster.restored_hosts import HOSTS_KEY
 from vantra.cluster.store_format import READABLE_FORMATS, read_format
 from vantra.cluster.upgrade import ANNOUNCEMENT_PREFIX
+from vantra.coordinator.membership.node_registry import REGISTRY_PREFIX
 from vantra.coordinator.safety.restore import start_new_epoch
 from vantra.files import open_atomically
 from vantra.store.format import FORMAT_KEY, FORMAT_VALUE, RESTORING
@@ -132,7 +133,7 @@ async def load_backup(
 
 def _is_data_key(key: str) -> bool:
     return key not in (FORMAT_KEY, CURSOR_PIN_KEY, HOSTS_KEY) and not key.startswith(
-        (PIN_PREFIX, SIGNING_KEY_PREFIX, ANNOUNCEMENT_PREFIX)
+        (PIN_PREFIX, SIGNING_KEY_PREFIX, ANNOUNCEMENT_PREFIX, REGISTRY_PREFIX)
     )
 
 

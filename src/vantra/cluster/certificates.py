@@ -72,6 +72,12 @@ def issue_node_certificate(authority: KeyPair, node_name: str, hosts: Sequence[s
     return _sign_certificate(builder, ec.generate_private_key(ec.SECP256R1()), issuer_key, NODE_LIFETIME)
 
 
+def list_certificate_hosts(certificate_pem: bytes) -> list[str]:
+    """Return the names and addresses of a node's certificate. The first is the node's own host."""
+    extensions = x509.load_pem_x509_certificate(certificate_pem).extensions
+    return [str(name.value) for name in extensions.get_extension_for_class(x509.SubjectAlternativeName).value]
+
+
 def is_issued_for_node(certificate_der: bytes, node_name: str, host: str) -> bool:
     certificate = x509.load_der_x509_certificate(certificate_der)
     units = certificate.subject.get_attributes_for_oid(NameOID.ORGANIZATIONAL_UNIT_NAME)

@@ -99,7 +99,7 @@ def create_worker_process(
         signing_key=config.read_signing_key(),
         state_directory=str(config.data_directory / "state"),
         etcd_endpoints=config.etcd_endpoints,
-        has_etcd_member=config.cluster.external_etcd is None,
+        has_etcd_member=config.has_etcd_member,
         etcd_tls=config.etcd_tls,
         etcd_progress_seconds=DEFAULT_PROGRESS_SECONDS if config.cluster.external_etcd else PROGRESS_SECONDS,
         tls=config.tls if config.cluster.has_api_tls else None,

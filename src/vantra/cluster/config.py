@@ -72,7 +72,10 @@ class ClusterConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
         if not 0 < self.speed <= MAX_SPEED:
             raise ValueError(f"speed must be above 0 and at most {MAX_SPEED}, got {self.speed}")
         if self.external_etcd is None and len(self.nodes) not in MEMBER_COUNTS:
-            raise ValueError(f"the number of hosts must be one of {MEMBER_COUNTS}, got {len(self.nodes)}")
+            raise ValueError(
+                f"the number of hosts must be one of {MEMBER_COUNTS}, got {len(self.nodes)}; "
+                "add further hosts with `vantra nodes add`"
+            )
 
     @property
     def has_api_tls(self) -> bool:
@@ -90,10 +93,15 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     listen_host: str
     worker_count: Annotated[int, msgspec.Meta(ge=1, le=256)] | None = None  # None: from the core count.
     min_free_bytes: Annotated[int, msgspec.Meta(ge=0)] = 256 * 1024**2
+    address: NodeAddress | msgspec.UnsetType = msgspec.UNSET  # Only for a coordinator-only node.
     cluster: ClusterConfig
 
     def __post_init__(self) -> None:
-        if [node.name for node in self.cluster.nodes].count(self.name) != 1:
+        name_count = [node.name for node in self.cluster.nodes].count(self.name)
+        if self.address is not msgspec.UNSET:
+            if name_count or self.address.name != self.name:
+                raise ValueError(f"name {self.name!r} must equal address.name, and not be in cluster.nodes")
+        elif name_count != 1:
             raise ValueError(f"name {self.name!r} must occur exactly once in cluster.nodes")
 
 
@@ -111,7 +119,18 @@ class NodeConfig(msgspec.Struct, frozen=True):
         return self.settings.cluster
 
     @property
+    def is_coordinator_only(self) -> bool:
+        """Whether the node is from `vantra nodes add`. It is then not one of `cluster.nodes`."""
+        return self.settings.address is not msgspec.UNSET
+
+    @property
+    def has_etcd_member(self) -> bool:
+        return self.cluster.external_etcd is None and not self.is_coordinator_only
+
+    @property
     def address(self) -> NodeAddress:
+        if self.settings.address is not msgspec.UNSET:
+            return self.settings.address
         return next(node for node in self.cluster.nodes if node.name == self.name)
 
     @property
@@ -125,7 +144,10 @@ class NodeConfig(msgspec.Struct, frozen=True):
 
     @property
     def peers(self) -> list[NodeAddress]:
-        """The other nodes, rotated so that the nodes fail over to different members."""
+        """The others of `cluster.nodes`, rotated so that the nodes fail over to different members."""
+        if self.is_coordinator_only:
+            index = int("0" + "".join(filter(str.isdigit, self.name))) % len(self.cluster.nodes)
+            return [*self.cluster.nodes[index:], *self.cluster.nodes[:index]]
         index = self.cluster.nodes.index(self.address)
         return [*self.cluster.nodes[index + 1 :], *self.cluster.nodes[:index]]
 
@@ -137,7 +159,8 @@ class NodeConfig(msgspec.Struct, frozen=True):
     def etcd_endpoints(self) -> tuple[str, ...]:
         if self.cluster.external_etcd:
             return self.cluster.external_etcd.endpoints
-        return tuple(node.etcd_client_url for node in (self.address, *self.peers))
+        members = self.peers if self.is_coordinator_only else [self.address, *self.peers]
+        return tuple(node.etcd_client_url for node in members)
 
     @property
     def etcd_tls(self) -> TlsFiles | None:

@@ -89,6 +89,8 @@ async def back_up_stopped_member(config: NodeConfig, path: Path) -> int:
 
 async def restore_cluster(config: NodeConfig, path: Path, *, keep_credentials: bool) -> int:
     """Load the backup into an external etcd, or stage it for the node's next start. Return its key count."""
+    if config.is_coordinator_only:
+        raise ClusterError(f"{config.name} is a coordinator-only node; restore on a node from `vantra init`")
     with ExitStack() as resources:
         resources.enter_context(lock_data_directory(config.data_directory))
         if not config.cluster.external_etcd and MemberDisk(config).get_current_copy().exists():

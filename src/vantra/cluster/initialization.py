@@ -1,10 +1,11 @@
 """Write a new cluster's configuration, certificates and credentials."""
 
 import ipaddress
+import itertools
 import re
 import shlex
 import tempfile
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -34,18 +35,24 @@ from vantra.files import write_atomically
 PORTS_PER_NODE = 4
 AUTHORITY_DIRECTORY = "authority"
 CLIENT_DIRECTORY = "client"
+CA_KEY_FILE = "ca.key"
+EXTERNAL_TLS_FILES = ("etcd-ca.pem", "etcd-client.pem", "etcd-client.key")
 
-_CA_KEY_FILE = "ca.key"
-_EXTERNAL_TLS_FILES = ("etcd-ca.pem", "etcd-client.pem", "etcd-client.key")
 _ADDRESS_PATTERN = re.compile(
     r"(?:\[(?P<ipv6>[0-9a-f:.]+)\]|(?P<host>[a-z0-9][a-z0-9._-]{0,252}))(?::(?P<port>[0-9]{1,5}))?"
 )
 
 
-def parse_addresses(hosts: Sequence[str], default_port: int) -> tuple[NodeAddress, ...]:
+def parse_addresses(
+    hosts: Sequence[str], default_port: int, existing_nodes: Collection[NodeAddress] = ()
+) -> tuple[NodeAddress, ...]:
     """Parse `HOST[:PORT]` values. A repeated host without a port gets the next free block of ports."""
     addresses = []
     used_ports: dict[str, set[int]] = {}
+    for node in existing_nodes:
+        used_ports.setdefault(node.host, set()).update(msgspec.structs.astuple(node)[-PORTS_PER_NODE:])
+    taken_names = {node.name for node in existing_nodes}
+    names = (name for number in itertools.count() if (name := f"node-{number}") not in taken_names)
     for index, value in enumerate(hosts):
         if "@" in value or "?" in value:
             raise ClusterError(f"host {index + 1} must have no user, password or query")
@@ -61,7 +68,7 @@ def parse_addresses(hosts: Sequence[str], default_port: int) -> tuple[NodeAddres
                 "which must be within 1 to 65535 and distinct from the other nodes' ports"
             )
         used.update(ports)
-        addresses.append(NodeAddress(f"node-{index}", host, *ports))
+        addresses.append(NodeAddress(next(names), host, *ports))
     return tuple(addresses)
 
 
@@ -85,26 +92,26 @@ def initialize_cluster(
     if directory.exists() and any(directory.iterdir()):
         raise ClusterError(f"directory {directory} is not empty; its keys and data are never overwritten")
     if authority_directory:
-        authority = KeyPair(*((authority_directory / name).read_bytes() for name in (CA_FILE, _CA_KEY_FILE)))
+        authority = KeyPair(*((authority_directory / name).read_bytes() for name in (CA_FILE, CA_KEY_FILE)))
         signing_key = (authority_directory / SIGNING_KEY_FILE).read_text().strip()
     else:
         authority, signing_key = create_authority(cluster.id), generate_signing_key()
     common_files = {CA_FILE: authority.certificate_pem, SIGNING_KEY_FILE: f"{signing_key}\n".encode()}
     client_files = _render_client_files(directory / CLIENT_DIRECTORY, cluster, signing_key, loop_ids)
     contents = {
-        AUTHORITY_DIRECTORY: common_files | {_CA_KEY_FILE: authority.key_pem},
+        AUTHORITY_DIRECTORY: common_files | {CA_KEY_FILE: authority.key_pem},
         CLIENT_DIRECTORY: client_files | {CA_FILE: authority.certificate_pem},
     }
     if external := cluster.external_etcd:
         _validate_external_etcd(external)
         if external.tls:
-            for name, path in zip(_EXTERNAL_TLS_FILES, msgspec.structs.astuple(external.tls), strict=True):
+            for name, path in zip(EXTERNAL_TLS_FILES, msgspec.structs.astuple(external.tls), strict=True):
                 common_files[name] = Path(path).read_bytes()
-            copied = ExternalEtcd(external.endpoints, TlsFiles(*_EXTERNAL_TLS_FILES))
+            copied = ExternalEtcd(external.endpoints, TlsFiles(*EXTERNAL_TLS_FILES))
             cluster = msgspec.structs.replace(cluster, external_etcd=copied)
     for node in cluster.nodes:
         key_pair = issue_node_certificate(authority, node.name, [node.host, *host_aliases])
-        contents[node.name] = common_files | _render_node_files(node, cluster, key_pair)
+        contents[node.name] = common_files | render_node_files(node, cluster, key_pair)
 
     directory.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory(dir=directory) as staging_directory:
@@ -118,14 +125,15 @@ def initialize_cluster(
     return [load_node_config(directory / node.name) for node in cluster.nodes]
 
 
-def _render_node_files(node: NodeAddress, cluster: ClusterConfig, key_pair: KeyPair) -> dict[str, bytes]:
+def render_node_files(node: NodeAddress, cluster: ClusterConfig, key_pair: KeyPair) -> dict[str, bytes]:
     if is_loopback_host(node.host):
         listen_host = "127.0.0.1" if node.host == "localhost" else str(ipaddress.ip_address(node.host))
     else:
         listen_host = "::" if ":" in node.host else "0.0.0.0"
-    settings = msgspec.json.encode(NodeSettings(name=node.name, listen_host=listen_host, cluster=cluster))
+    address = msgspec.UNSET if node in cluster.nodes else node
+    settings = NodeSettings(name=node.name, listen_host=listen_host, address=address, cluster=cluster)
     return {
-        CONFIG_FILE: msgspec.json.format(settings) + b"\n",
+        CONFIG_FILE: msgspec.json.format(msgspec.json.encode(settings)) + b"\n",
         CERTIFICATE_FILE: key_pair.certificate_pem,
         KEY_FILE: key_pair.key_pem,
     }

@@ -95,6 +95,8 @@ class NodeKey:
         digest, own_key = self._digest.encode(), NODE_DIGEST_PREFIX + self._config.name
         keys = [NODE_DIGEST_PREFIX + node.name for node in self._config.cluster.nodes]
         cluster_entry, *entries = await store.get_many([CLUSTER_DIGEST_KEY, *keys])
+        if self._config.is_coordinator_only:  # It has no vote.
+            return cluster_entry is not None and cluster_entry.value == digest
         if not any(entry and (entry.key, entry.value) == (own_key, digest) for entry in entries):
             if cluster_entry and cluster_entry.value != digest:
                 logger.warning("this signing key replaces the cluster's once a majority of the nodes has it")

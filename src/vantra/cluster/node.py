@@ -26,6 +26,7 @@ from vantra.cluster.etcd.member import MemberSupervisor
 from vantra.cluster.etcd.member_disk import MemberDisk, lock_data_directory
 from vantra.cluster.etcd.recovery_rules import MemberState, NodeReport
 from vantra.cluster.etcd.reports import ReportExchange
+from vantra.cluster.joining import maintain_registration
 from vantra.cluster.key_rotation import NodeKey
 from vantra.cluster.process import ManagedProcess
 from vantra.cluster.restored_hosts import monitor_restored_hosts
@@ -74,15 +75,17 @@ async def run_node(
         async with AsyncExitStack() as resources, asyncio.TaskGroup() as group:
             resources.enter_context(lock_data_directory(config.data_directory))
             await _check_ports(config, worker_count)
-            executable = None if config.cluster.external_etcd else locate_etcd(config.data_directory)
+            executable = locate_etcd(config.data_directory) if config.has_etcd_member else None
             configure_cache_directory(config.data_directory)
-            tasks = [group.create_task(compact_periodically(config))]
+            tasks = [] if config.is_coordinator_only else [group.create_task(compact_periodically(config))]
             exchange, report = None, NodeReport()
             if executable:
                 report.has_pending_restore = get_staged_backup_path(config).exists()
                 exchange = await resources.enter_async_context(ReportExchange(config, report))
                 supervisor = MemberSupervisor(config, executable, exchange, lost_names)
                 tasks += map(group.create_task, (supervisor.run(), supervisor.monitor_host_lists()))
+            elif config.is_coordinator_only:
+                tasks.append(group.create_task(maintain_registration(config, report)))
             else:
                 tasks.append(group.create_task(check_member_versions(config)))
                 tasks.append(group.create_task(monitor_restored_hosts(config, report)))
@@ -105,7 +108,7 @@ async def run_node(
 async def _check_ports(config: NodeConfig, worker_count: int) -> None:
     """Fail now, because a child that cannot bind its port would be restarted indefinitely."""
     names = ["api_port"] if worker_count else []
-    if config.cluster.external_etcd is None:
+    if config.has_etcd_member:
         names += ["etcd_client_port", "etcd_peer_port", "recovery_port"]
     for name in names:
         port = getattr(config.address, name)
@@ -145,6 +148,9 @@ async def _prepare_store(
                 if stored_format == FORMAT_VALUE:
                     await key.check_key(store)
                     break
+                if config.is_coordinator_only and not is_initialized.is_set():
+                    await asyncio.sleep(POLL_SECONDS)  # The nodes from `vantra init` prepare the store.
+                    continue
                 if stored_format and needs_migration(stored_format):
                     if is_initialized.is_set():  # Its workers are already using the store.
                         marker_path.unlink()
@@ -159,10 +165,11 @@ async def _prepare_store(
                         "the store holds an incomplete restore; complete `vantra restore` first"
                     )
                 reports = await exchange.collect_reports() if exchange else {}
-                if stored_format is None and all(
+                is_allowed = not config.is_coordinator_only and all(
                     _allows_initialization(config, report) if report else name in lost_names
                     for name, report in reports.items()
-                ):
+                )
+                if stored_format is None and is_allowed:
                     await initialize_format(store)
                     continue
             except StoreError as error:

@@ -24,6 +24,7 @@ from vantra.coordinator.maps.snapshots import MapSnapshots
 from vantra.coordinator.maps.undo_recorder import UndoRecorder
 from vantra.coordinator.membership.election import CoordinatorRole, Election, Leadership
 from vantra.coordinator.membership.loop_faults import LoopFaults
+from vantra.coordinator.membership.node_registry import NodeRegistry
 from vantra.coordinator.membership.presence import Presence
 from vantra.coordinator.membership.quorum import QuorumMonitor
 from vantra.coordinator.membership.service_clock import ServiceClock
@@ -120,6 +121,7 @@ class Coordinator:
         self.audit = AuditLog(store, service_clock, rng)
         self.fleets = FleetRegistry(store, self.audit, run_blocking)
         self.rounds = RoundFeed(store, self.fleets, run_blocking)
+        self.nodes = NodeRegistry(store)
         self._members = Members(store, self.election, peers, timing)
         item_store = item_store or ItemStore()
         self._replicas = Replicas(peers, item_store, run_blocking, self.statistics, timing)
@@ -328,6 +330,7 @@ class Coordinator:
                     self._suspect_pushes,
                     self.leases,
                     self._observations,
+                    self.nodes,
                     self._members,
                     self._replicas,
                     self._store_latencies,
@@ -350,6 +353,7 @@ class Coordinator:
                     if self._undo_recorder:
                         group.create_task(supervise_job(self._undo_recorder.run))
                 for source in (
+                    self.nodes,
                     self._members,
                     self.fleets,
                     self.rounds,

@@ -13,7 +13,7 @@ from vantra.documents.conversion import convert_document
 from vantra.documents.errors import DocumentError, DocumentSyntaxError, format_value
 from vantra.documents.yaml_document import Document, parse_yaml
 
-MAX_DOCUMENT_BYTES = 64 * 2**20
+MAX_DOCUMENT_BYTES = 160 * 2**20
 EXCERPT_RADIUS = 40
 
 _Record = TypeVar("_Record", bound=msgspec.Struct)

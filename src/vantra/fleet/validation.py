@@ -11,10 +11,10 @@ from vantra.fleet.model import Channel, Fleet, Loop, Parameter, Resource, Settin
 from vantra.fleet.patch import FleetPatch, update_entries
 from vantra.fleet.topology import Topology
 
-MAX_LOOPS = 100_000
+MAX_LOOPS = 200_000
 MAX_RESOURCES = 100_000
 MAX_RESOURCE_MEMBERS = 1_000
-MAX_PAIRS = 10_000_000  # Ordered pairs, counted once per shared resource.
+MAX_PAIRS = 20_000_000  # Ordered pairs, counted once per shared resource.
 # A lease compares and writes all of a loop's locks in one store transaction.
 MAX_LOCKS_PER_LOOP = 32
 # A receiver's verdicts and evidence are saved in one store transaction. A test is one channel

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from typing import Protocol
 
 import msgspec
@@ -31,8 +31,8 @@ class FleetService(Protocol):
     async def edit_fleet(self, edit: FleetEdit) -> FleetUpdate:
         """Raises `ConflictError`."""
 
-    async def fetch_fleet(self) -> Fleet:
-        """Return the fleet in force."""
+    async def fetch_loops(self, loop_ids: Collection[str]) -> Iterable[Loop]:
+        """Return those of `loop_ids` that are in the fleet in force, and possibly others."""
 
     async def release_quarantines(self, loop_ids: set[str]) -> Iterable[str]:
         """Release those of `loop_ids`, and return the ids that had one."""
@@ -77,7 +77,7 @@ class FleetEditor:
         while any(row.applied_at is None for row in rows) and self.get_time() < deadline:
             await sleep_for(self._clock, MIN_POLL_SECONDS)
         if rows:
-            loops = await self._fetch_loops()
+            loops = await self._fetch_loops(self._last_saved)
             self._mark_lost(x for x in self._last_saved if loops.get(x) != self._saved_loops.get(x))
 
     def request_loop(self, row: ChangeRow, loop: Loop | None) -> asyncio.Event:
@@ -136,8 +136,8 @@ class FleetEditor:
         for loop_id in self._last_saved.keys() & loop_ids:
             self._last_saved[loop_id].is_lost = True
 
-    async def _fetch_loops(self) -> dict[str, Loop]:
-        return {loop.id: loop for loop in (await self._service.fetch_fleet()).loops}
+    async def _fetch_loops(self, loop_ids: Iterable[str]) -> dict[str, Loop]:
+        return {loop.id: loop for loop in await self._service.fetch_loops(list(loop_ids))}
 
     async def _poll_fleet(self) -> None:
         while await self._has_pending.wait():
@@ -145,7 +145,7 @@ class FleetEditor:
             saved_at = self.get_time()
             while self._pending and not self._has_pending.is_set():
                 counts = {loop_id: len(changes) for loop_id, changes in self._pending.items()}
-                loops = await self._fetch_loops()
+                loops = await self._fetch_loops(counts)
                 for loop_id, count in counts.items():
                     self._mark_applied(loop_id, loops.get(loop_id), count)
                 delay_seconds = max(MIN_POLL_SECONDS, POLL_FRACTION * (self.get_time() - saved_at))

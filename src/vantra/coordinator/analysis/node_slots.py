@@ -1,15 +1,15 @@
 """Bounds a worker's concurrent requests to each node, and gives a waiting request the first free slot."""
 
 import asyncio
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager
 
 
 class NodeSlots:
     def __init__(self, node_names: Sequence[str], slot_count: int) -> None:
-        self._free_counts = dict.fromkeys(node_names, slot_count)
-        self._waiters: dict[str, deque[asyncio.Future[str]]] = {name: deque() for name in node_names}
+        self._free_counts = defaultdict(lambda: slot_count, dict.fromkeys(node_names, slot_count))
+        self._waiters: dict[str, deque[asyncio.Future[str]]] = defaultdict(deque)
 
     @asynccontextmanager
     async def acquire_slot(self, node_names: Sequence[str]) -> AsyncIterator[str]:

@@ -12,6 +12,7 @@ from typing import Any, Generic, Protocol, TypeVar
 
 import msgspec
 
+from vantra.coordinator.tasks import Observable
 from vantra.coordinator.timing import CoordinatorTiming
 from vantra.store.interface import StoreUnavailableError
 
@@ -39,7 +40,7 @@ def _rank_nodes(node_names: tuple[str, ...], key: str) -> tuple[str, ...]:
 
 class PeerTransport(Protocol):
     node_name: str
-    peer_names: list[str]  # The other configured nodes.
+    peer_names: list[str]  # The other nodes: the configured ones, and those that have joined.
 
     async def send_request(self, node_name: str, method_name: str, data: bytes) -> bytes:
         """Return the result of `Peers.handle_request` on that node, or raise `StoreUnavailableError`."""
@@ -66,8 +67,11 @@ class PeerMethod(Generic[Request, Response]):
         self.decode_response = msgspec.msgpack.Decoder(response_type).decode
 
 
-class Peers:
+class Peers(Observable[[]]):
+    """Listeners are called when `node_names` changes."""
+
     def __init__(self, transport: PeerTransport, timing: CoordinatorTiming) -> None:
+        super().__init__()
         self.node_name = transport.node_name
         self.node_names = sorted({transport.node_name, *transport.peer_names})
         self.live_names = set(self.node_names)
@@ -81,6 +85,11 @@ class Peers:
         self, method: PeerMethod[Request, Response], handler: Callable[[Request], Awaitable[Response]]
     ) -> None:
         self._handlers[method.name] = (method, handler)
+
+    def refresh_node_names(self) -> None:
+        """Apply a change of the transport's `peer_names`."""
+        self.node_names = sorted({self.node_name, *self._transport.peer_names})
+        self._notify_listeners()
 
     def set_live_names(self, names: Collection[str]) -> None:
         """Record which nodes have a heartbeat. Pending requests to a node that has lost it fail at once."""

@@ -46,8 +46,11 @@ class Replicas:
         self._statistics = statistics
         self._timing = timing
         self._unreachable_seconds = UNREACHABLE_HEARTBEATS * timing.heartbeat_seconds
-        self._writes = {name: Batcher(partial(self._write_batch, name)) for name in peers.node_names}
-        self._reads = {name: Batcher(partial(self._read_batch, name)) for name in peers.node_names}
+        self._writes: dict[str, Batcher[BundleWrite, bool]] = {}
+        self._reads: dict[str, Batcher[BundleName, Bundle | None]] = {}
+        self._new_names = asyncio.Queue[str]()  # Of the nodes whose batchers do not run yet.
+        self._add_batchers()
+        peers.add_listener(self._add_batchers)
         self._late_nodes: set[str] = set()  # Each has not answered a write for one heartbeat.
         self._read_failures: dict[str, tuple[float, float]] = {}  # By node: the first and the last time.
         self._write_timeouts: dict[str, dict[asyncio.Timeout, None]] = defaultdict(dict)  # By node.
@@ -56,7 +59,8 @@ class Replicas:
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
-            for name in self._peers.node_names:
+            while True:
+                name = await self._new_names.get()
                 for batcher in (self._writes[name], self._reads[name]) * CONCURRENT_BATCHES:
                     group.create_task(batcher.run())
 
@@ -103,6 +107,12 @@ class Replicas:
                     requests[nodes[index]].append(BundleName(key))
             await asyncio.gather(*map(read_bundles, requests, requests.values()))
         return bundles
+
+    def _add_batchers(self) -> None:
+        for name in sorted(self._peers.node_names - self._writes.keys()):
+            self._writes[name] = Batcher(partial(self._write_batch, name))
+            self._reads[name] = Batcher(partial(self._read_batch, name))
+            self._new_names.put_nowait(name)
 
     async def _save_copy(self, node: str, write: BundleWrite, base: Bundle | None) -> bool:
         """A late node still gets the write, but the caller goes on to the next one."""

@@ -1,8 +1,9 @@
 """A real cluster and live tuners, as the simulated operator uses them."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Collection, Iterable
 from contextlib import suppress
+from functools import partial
 from typing import Any
 
 import msgspec
@@ -11,7 +12,7 @@ from vantra.api.client import ApiClient
 from vantra.api.errors import ApiError
 from vantra.clock import Clock, sleep_for
 from vantra.fleet.edits import FleetEdit
-from vantra.fleet.model import Fleet
+from vantra.fleet.model import Fleet, Loop
 from vantra.protocol.sweeps import ConflictError
 from vantra.protocol.views import FleetUpdate
 from vantra.simulation.fleet_editor import RELEASE_REASON
@@ -22,6 +23,7 @@ RETRY_SECONDS = 0.25
 UNAVAILABILITY_TIMEOUT_SECONDS = 300.0
 
 FAULT_POLL_PLANT_SECONDS = 5.0
+MAX_SINGLE_READ_COUNT = 200  # More loops are read as a whole fleet, which has 80 MB at 150,000 loops.
 
 
 async def retry_request(send_request: Callable[[], Awaitable[Any]]) -> Any:
@@ -53,6 +55,19 @@ class LiveFleetService:
 
     async def fetch_fleet(self) -> Fleet:
         return msgspec.convert(await retry_request(lambda: self._client.get("/v1/fleet")), Fleet)
+
+    async def fetch_loops(self, loop_ids: Collection[str]) -> Iterable[Loop]:
+        if len(loop_ids) > MAX_SINGLE_READ_COUNT:
+            return (await self.fetch_fleet()).loops
+        loops = []
+        for loop_id in loop_ids:
+            try:
+                reply = await retry_request(partial(self._client.get, "/v1/loop", id=loop_id))
+                loops.append(msgspec.convert(reply["loop"], Loop))
+            except ApiError as error:
+                if error.status != 404:
+                    raise
+        return loops
 
     async def release_quarantines(self, loop_ids: set[str]) -> set[str]:
         quarantines = await retry_request(lambda: self._client.get("/v1/quarantines"))

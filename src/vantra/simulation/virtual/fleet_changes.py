@@ -2,11 +2,11 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable
+from collections.abc import Callable, Collection, Iterable
 
 from vantra.coordinator.node import Coordinator
 from vantra.fleet.edits import FleetEdit
-from vantra.fleet.model import Fleet
+from vantra.fleet.model import Loop
 from vantra.protocol.sweeps import RETURN_ACTOR, ConflictError, SweepState
 from vantra.protocol.views import FleetUpdate
 from vantra.simulation.change_operator import (
@@ -36,11 +36,11 @@ class VirtualFleetService:
             ATTEMPT_TIMEOUT_SECONDS,
         )
 
-    async def fetch_fleet(self) -> Fleet:
+    async def fetch_loops(self, loop_ids: Collection[str]) -> Iterable[Loop]:
         current = await self._deployment.retry_request(
             lambda node: node.fleets.load_current(), ATTEMPT_TIMEOUT_SECONDS
         )
-        return current.topology.fleet
+        return current.topology.fleet.loops
 
     async def release_quarantines(self, loop_ids: set[str]) -> list[str]:
         async def release_once(node: Coordinator) -> list[str]:
