@@ -9,6 +9,7 @@ if TYPE_CHECKING:
     from vantra.agent.fence import ActuatorFence
     from vantra.agent.marker import AgentRunningError
     from vantra.agent.reading import DatedReading
+    from vantra.agent.registration import RegistrationError, register_loop
     from vantra.agent.sync_agent import Agent
     from vantra.agent.trial import Trial
 
@@ -20,8 +21,10 @@ __all__ = [
     "AgentRunningError",
     "AsyncAgent",
     "DatedReading",
+    "RegistrationError",
     "Trial",
     "WriteRejectedError",
+    "register_loop",
 ]
 
 # Imported on first use, so that the command line and the server do not load the agent.
@@ -34,6 +37,8 @@ _MODULE_BY_NAME = {
     "DatedReading": "reading",
     "Trial": "trial",
     "WriteRejectedError": "actuation",
+    "RegistrationError": "registration",
+    "register_loop": "registration",
 }
 
 

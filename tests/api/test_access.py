@@ -35,6 +35,8 @@ from vantra.protocol.messages import (
 )
 
 PUBLIC_PATHS = {"/healthz", "/readyz", "/v1/openapi.json"}
+# `test_owner_reads` checks that these show a loop only its own pairs.
+LOOP_READ_PATHS = ("/v1/status", "/v1/loop", "/v1/loop/couplings", "/v1/pair", "/v1/limits")
 
 
 def list_expected_roles(route):
@@ -43,6 +45,7 @@ def list_expected_roles(route):
         "/v1/stops/forward": [Role.NODE],
         "/v1/peer": [Role.NODE],
         "/v1/identity": list(Role),
+        **dict.fromkeys(LOOP_READ_PATHS, (Role.OPERATOR, Role.READER, Role.LOOP)),
     }
     return special.get(route.path, [Role.OPERATOR, Role.READER] if route.method == "GET" else [Role.OPERATOR])
 

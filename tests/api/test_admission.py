@@ -280,7 +280,7 @@ async def test_refused_export_goes_to_another_node(server, store, tmp_path, monk
 
 
 async def test_stalled_export_ends_only_when_the_slots_are_taken(server, monkeypatch):
-    async def generate_chunks(*_):
+    async def generate_chunks(*_, **__):
         while True:
             yield bytes(2**20)
 

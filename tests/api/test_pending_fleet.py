@@ -37,7 +37,8 @@ async def load_pending_high(server):
 async def test_previous_file_withdraws_a_pending_version(server, run_command, tmp_path):  # noqa: F811
     await server.operator.put("/v1/fleet", build_fleet(220))
     (tmp_path / "fleet.json").write_text(json.dumps(FLEET))
-    assert "Saved fleet version 3" in await run_command("fleet", "apply", "fleet.json")
+    assert "undoes the change" in await run_command("fleet", "apply", "fleet.json", expected_code=1)
+    assert "Saved fleet version 3" in await run_command("fleet", "apply", "fleet.json", "--yes")
     assert await load_pending_high(server) == 22
     assert "No difference to pending fleet version 3" in await run_command("fleet", "apply", "fleet.json")
 

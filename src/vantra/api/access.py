@@ -23,7 +23,7 @@ from vantra.api.credentials import (
 from vantra.api.errors import ApiError
 from vantra.api.signing_keys import CLUSTER_DIGEST_KEY, compute_key_digest, find_key_defect
 from vantra.coordinator.membership.epochs import load_epoch_id
-from vantra.coordinator.retention import SUBJECT_PREFIX
+from vantra.coordinator.retention import format_subject_key
 from vantra.files import read_replaceable_file, write_atomically
 from vantra.store.codec import Codec, SkipCorruptRecord, StoredFormatError
 from vantra.store.interface import MAX_TRANSACTION_OPERATIONS, Compare, Entry, Put, Store, StoreError
@@ -128,21 +128,24 @@ class AccessControl:
         entry = await self._store.get(REVOCATION_PREFIX + _format_name(principal.role, principal.subject))
         reject_if_revoked(principal, _decode_entry(entry))
 
-    async def issue_credentials(self, role: Role, subjects: Sequence[str]) -> list[tuple[Principal, str]]:
+    async def issue_credentials(
+        self, role: Role, subjects: Sequence[str], owner: str = "", records_subjects: bool = True
+    ) -> list[tuple[Principal, str]]:
+        """A recorded subject of a loop credential reserves that id for `owner`."""
         entries = await self._store.get_many([REVOCATION_PREFIX + _format_name(role, s) for s in subjects])
         credentials = [
             issue_credential(
-                self._signing_key, role, subject, (await self._repair_entry(entry)).min_generation
+                self._signing_key, role, subject, (await self._repair_entry(entry)).min_generation, owner
             )
             for subject, entry in zip(subjects, entries, strict=True)
         ]
-        puts = [Put(SUBJECT_PREFIX + _format_name(role, subject), b"") for subject in dict.fromkeys(subjects)]
-        for start in range(0, len(puts), MAX_TRANSACTION_OPERATIONS):
+        puts = [Put(format_subject_key(role, subject), owner.encode()) for subject in dict.fromkeys(subjects)]
+        for start in range(0, len(puts) if records_subjects else 0, MAX_TRANSACTION_OPERATIONS):
             await self._store.commit([], puts[start : start + MAX_TRANSACTION_OPERATIONS])
         return [(verify_credential(self._signing_key, credential), credential) for credential in credentials]
 
     async def has_issued_credential(self, role: Role, subject: str) -> bool:
-        return await self._store.get(SUBJECT_PREFIX + _format_name(role, subject)) is not None
+        return await self._store.get(format_subject_key(role, subject)) is not None
 
     async def record_credential_id(self, principal: Principal) -> None:
         """Save an id that has no check digits, so that `is_known_credential` accepts it."""
@@ -267,7 +270,7 @@ def compute_file_name(principal: Principal) -> str:
 
 
 def _format_id_key(role: Role, subject: str, credential_id: str) -> str:
-    return f"{SUBJECT_PREFIX}{_format_name(role, subject)}/{credential_id}"
+    return f"{format_subject_key(role, subject)}/{credential_id}"
 
 
 def _decode_entry(entry: Entry | None) -> Revocation:

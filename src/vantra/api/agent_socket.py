@@ -13,11 +13,13 @@ from vantra.api.credentials import Role
 from vantra.api.errors import ApiError
 from vantra.api.routing import RequestContext, RouteTable
 from vantra.api.tcp_reset import reset_if_unacknowledged
+from vantra.fleet.model import Loop
 from vantra.protocol.messages import (
     AGENT_PATH,
     CoordinatorMessage,
     Fragment,
     Hello,
+    Rejected,
     Welcome,
     decode_agent_message,
     encode_message,
@@ -50,17 +52,20 @@ def _split_message(data: bytes) -> list[bytes]:
 class _MessageWriter:
     """Adapts the session's synchronous callbacks. A task exists only while there is output."""
 
-    def __init__(self, socket: web.WebSocketResponse, transport: asyncio.Transport) -> None:
+    def __init__(self, socket: web.WebSocketResponse, transport: asyncio.Transport, owner: str) -> None:
         self.is_closing = False
         self.uses_fragments = False
         self._welcome: Welcome | None = None  # The last one sent.
         self._socket = socket
         self._transport = transport
+        self._owner = owner
         self._messages: deque[bytes] = deque()
         self._task: asyncio.Task[None] | None = None
 
     def send_message(self, message: CoordinatorMessage) -> None:
         if isinstance(message, Welcome):
+            if self.reject_other_owner(message.loop):
+                return
             if message is self._welcome:  # TCP loses none, and copies would fill a slow link.
                 return
             self._welcome = message
@@ -69,6 +74,16 @@ class _MessageWriter:
         elif not self.is_closing:
             self._messages.append(encode_message(message))
             self._start_flush()
+
+    def reject_other_owner(self, loop: Loop | None) -> bool:
+        """Close the connection if its credential has an owner, and `loop` has another."""
+        if loop is None or self._owner in ("", loop.owner):
+            return False
+        self.send_message(
+            Rejected(f"loop={loop.id!r} does not belong to the credential's owner {self._owner!r}")
+        )
+        self.close()
+        return True
 
     def close(self) -> None:
         """Send the queued messages, then close; abort if the agent does not read them."""
@@ -100,7 +115,7 @@ class _MessageWriter:
             self._task = None
 
 
-@routes.register_route("GET", AGENT_PATH, (Role.LOOP,), requires_ready=False)
+@routes.register_route("GET", AGENT_PATH, (Role.LOOP,), requires_ready=False, serves_owners=True)
 async def connect_agent(context: RequestContext) -> web.StreamResponse:
     """Upgrade to the agent WebSocket. The connection speaks only for the credential's loop."""
     access, metrics, principal = context.services.access, context.services.metrics, context.principal
@@ -117,7 +132,7 @@ async def connect_agent(context: RequestContext) -> web.StreamResponse:
     await socket.prepare(context.request)
     if context.request.transport is None:
         return socket
-    writer = _MessageWriter(socket, context.request.transport)
+    writer = _MessageWriter(socket, context.request.transport, principal.owner)
     session = context.coordinator.open_session(writer.send_message, writer.close, principal.subject)
     access.track_connection(principal, writer.close)
     limits.add_pending_connection(writer.close)
@@ -151,6 +166,9 @@ async def connect_agent(context: RequestContext) -> web.StreamResponse:
                     logger.warning("Invalid agent message: %s", error, extra={"loop": principal.subject})
                     await socket.close(code=WSCloseCode.INVALID_TEXT)
                     break
+                loop = context.coordinator.fleets.topology.loops.get(principal.subject)
+                if writer.reject_other_owner(loop):
+                    continue
                 session.handle_message(message)
                 if isinstance(message, Hello):
                     limits.remove_pending_connection(writer.close)

@@ -17,7 +17,18 @@ from vantra.api.errors import API_VERSION_HEADER, ApiError, ErrorBody
 from vantra.api.openapi import build_openapi_document
 from vantra.api.peer_client import PEER_PATH
 from vantra.api.readiness import build_not_ready_error
-from vantra.api.routes import credentials, diagnoses, export, fleet, maps, monitoring, peers, safety, sweeps
+from vantra.api.routes import (
+    credentials,
+    diagnoses,
+    export,
+    fleet,
+    maps,
+    monitoring,
+    owners,
+    peers,
+    safety,
+    sweeps,
+)
 from vantra.api.routing import (
     AUTHORIZE_CHANGE,
     PUBLIC,
@@ -30,6 +41,8 @@ from vantra.api.routing import (
 )
 from vantra.api.stalled_exports import abort_if_stalled
 from vantra.api.static_files import add_static_routes
+from vantra.coordinator.owner_requests import ApprovalRequiredError
+from vantra.fleet.visibility import AccessDeniedError
 from vantra.protocol.sweeps import ConflictError
 from vantra.store.interface import CompactedError, StoreAccessError, StoreError, StoreFullError
 
@@ -54,6 +67,7 @@ routes = RouteTable(
         sweeps,
         diagnoses,
         fleet,
+        owners,
         safety,
         credentials,
         monitoring,
@@ -139,7 +153,7 @@ async def _handle_request(services: Services, route: Route, request: web.Request
 async def _run_handler(
     route: Route, context: RequestContext, arguments: tuple[object, ...]
 ) -> web.StreamResponse:
-    admission, priority = context.services.admission, route.get_priority(context.principal.role)
+    admission, priority = context.services.admission, route.get_priority(context.principal)
 
     async def read_body() -> bytes:
         return msgspec.json.encode(await route.handler(context, *arguments))
@@ -156,8 +170,10 @@ async def _run_handler(
             return response
     if priority is Priority.CONTROL:
         body = await read_body()
-    else:  # The result of a read depends only on its URL.
-        body = await admission.share_read(priority, context.request.raw_path, read_body)
+    else:  # The result of a read depends only on its URL and on what its credential covers.
+        body = await admission.share_read(
+            priority, f"{context.visibility} {context.request.raw_path}", read_body
+        )
     return web.Response(body=body, content_type="application/json")
 
 
@@ -168,6 +184,13 @@ def _authorize_request(services: Services, route: Route, principal: Principal) -
             "forbidden",
             f"{route.method} {route.path} needs the role {' or '.join(route.roles)}, "
             f"but the credential has the role {principal.role}",
+        )
+    if principal.owner and not route.serves_owners:
+        raise ApiError(
+            403,
+            "forbidden",
+            f"{route.method} {route.path} concerns the whole fleet, "
+            f"but the credential is restricted to owner {principal.owner!r}",
         )
     if not route.requires_ready:
         if not services.is_ready:
@@ -198,6 +221,10 @@ def _convert_error(error: Exception, *, has_cursor: bool) -> ApiError:
             return error
         case web.HTTPException():
             return ApiError(error.status, "invalid_request", error.text or error.reason)
+        case AccessDeniedError():
+            return ApiError(403, "forbidden", str(error))
+        case ApprovalRequiredError():
+            return ApiError(403, "approval_required", str(error))
         case ConflictError():
             return ApiError(409, "conflict", str(error))
         case CompactedError() if not has_cursor:

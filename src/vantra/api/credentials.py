@@ -12,6 +12,8 @@ from enum import StrEnum
 
 import msgspec
 
+from vantra.fleet.visibility import Visibility
+
 MIN_SIGNING_KEY_LENGTH = 32
 MAX_SUBJECT_LENGTH = 256
 _FORMAT_PREFIX = b"vantra1."
@@ -25,7 +27,7 @@ class CredentialError(ValueError):
 class Role(StrEnum):
     READER = "reader"  # Reads the map, status and metrics.
     OPERATOR = "operator"  # Also changes the fleet, sweeps, stops and credentials.
-    LOOP = "loop"  # Opens an agent connection for the loop named by the subject, and nothing else.
+    LOOP = "loop"  # Opens an agent connection for the loop named by the subject, and reads that loop's pairs.
     NODE = "node"  # Sends emergency stops and evidence to another node, and nothing else.
 
 
@@ -36,19 +38,23 @@ class Principal(msgspec.Struct, frozen=True, array_like=True):
     subject: str
     credential_id: str
     generation: int  # Revoking a subject invalidates all of its generations so far.
+    owner: str = ""  # If set, the role applies only to this owner's loops.
+
+    @property
+    def visibility(self) -> Visibility:
+        return Visibility(self.owner, self.subject if self.role is Role.LOOP else "")
 
 
 def generate_signing_key() -> str:
     return secrets.token_urlsafe(32)
 
 
-def issue_credential(signing_key: str, role: Role, subject: str, generation: int = 0) -> str:
+def issue_credential(signing_key: str, role: Role, subject: str, generation: int = 0, owner: str = "") -> str:
     """Return a new bearer credential. For `Role.LOOP`, `subject` is the loop's id."""
     if not 0 < len(subject) <= MAX_SUBJECT_LENGTH:
         raise CredentialError(f"subject must have 1 to {MAX_SUBJECT_LENGTH} characters, got {len(subject)}")
-    principal = Principal(
-        role, subject, _build_credential_id(role, subject, secrets.token_hex(_NONCE_DIGITS // 2)), generation
-    )
+    credential_id = _build_credential_id(role, subject, secrets.token_hex(_NONCE_DIGITS // 2))
+    principal = Principal(role, subject, credential_id, generation, owner)
     content = _FORMAT_PREFIX + _encode_base64(msgspec.json.encode(principal))
     return (content + b"." + _compute_signature(signing_key, content)).decode()
 

@@ -15,7 +15,7 @@ from vantra.protocol.messages import AGENT_PATH
 Schema = dict[str, Any]
 
 _ERROR_DESCRIPTION = (
-    "400 invalid input, 401 missing or revoked credential, 403 wrong role, 404 unknown id, "
+    "400 invalid input, 401 missing or revoked credential, 403 wrong role or owner, 404 unknown id, "
     "409 conflicting state, 410 expired snapshot, 413 body too large, 503 no quorum, 507 store full."
 )
 
@@ -44,6 +44,8 @@ def build_openapi_document(routes: Sequence[Route]) -> Schema:
 def _build_operation(route: Route, schemas: dict[Any, Schema], components: dict[str, Schema]) -> Schema:
     summary, _, details = (inspect.getdoc(route.handler) or "").partition("\n\n")
     roles = f"Role: {' or '.join(route.roles)}." if route.roles else "Needs no credential."
+    if route.serves_owners:
+        roles += " A credential with an owner is limited to that owner's loops."
     operation: Schema = {
         "operationId": route.handler.__name__,
         "summary": summary,

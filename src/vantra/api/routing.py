@@ -19,8 +19,10 @@ from vantra.api.keepalives import KeepaliveSender
 from vantra.api.metrics import WorkerMetrics
 from vantra.api.pauses import PauseMonitor
 from vantra.api.peer_revocations import PeerRevocations
+from vantra.api.redaction import Redactor
 from vantra.api.stop_forwarder import StopForwarder
 from vantra.coordinator.node import Coordinator
+from vantra.fleet.visibility import Visibility
 from vantra.store.interface import Store
 from vantra.store.snapshot_reads import CursorPin
 
@@ -29,6 +31,7 @@ MAX_BODY_BYTES = 2**20
 PUBLIC: tuple[Role, ...] = ()
 READERS = (Role.READER, Role.OPERATOR)
 OPERATORS = (Role.OPERATOR,)
+READERS_AND_LOOPS = (*READERS, Role.LOOP)
 
 # Raises `StoreError` unless the node's own etcd member votes and has caught up.
 MemberProbe = Callable[[], Awaitable[None]]
@@ -77,6 +80,15 @@ class RequestContext:
         """The name that the audit log records."""
         return self.principal.subject
 
+    @property
+    def visibility(self) -> Visibility:
+        return self.principal.visibility
+
+    @property
+    def redactor(self) -> Redactor:
+        """It has this worker's fleet, which a linearizable read of the fleet brings up to date."""
+        return Redactor(self.visibility, self.coordinator.fleets.topology)
+
     def is_abandoned(self) -> bool:
         return has_client_left(self.request)
 
@@ -95,19 +107,22 @@ class Route:
     output_type: Any  # Encoded as JSON, unless it is `web.StreamResponse`.
     requires_ready: bool
     requires_time: bool  # If False, a worker is ready enough before it knows the service time.
+    # The handler applies `RequestContext.visibility`. Other routes refuse a credential that has an owner.
+    serves_owners: bool
     max_body_bytes: int
     is_lenient: bool  # Whether the strings of a JSON body may be badly encoded.
     # If set, the handler reads the body itself and `input_type` describes the query.
     request_media_types: tuple[str, ...]
     response_media_types: tuple[str, ...]
 
-    def get_priority(self, role: Role) -> Priority:
+    def get_priority(self, principal: Principal) -> Priority:
         """A route that answers without a quorum serves stops or monitoring, and reads no map."""
         if self.method != "GET" or not self.requires_ready or self.path == "/v1/quarantines":
             return Priority.CONTROL
         if self.path == "/v1/export":
             return Priority.EXPORT
-        return Priority.OPERATOR_READ if role is Role.OPERATOR else Priority.READ
+        is_operator = principal.role is Role.OPERATOR and not principal.owner
+        return Priority.OPERATOR_READ if is_operator else Priority.READ
 
     @property
     def has_json_body(self) -> bool:
@@ -123,6 +138,7 @@ class RouteTable(list[Route]):
         *,
         requires_ready: bool = True,
         requires_time: bool = True,
+        serves_owners: bool = False,
         max_body_bytes: int = MAX_BODY_BYTES,
         is_lenient: bool = False,
         request_media_types: tuple[str, ...] = (),
@@ -142,6 +158,7 @@ class RouteTable(list[Route]):
                 output_type=hints["return"],
                 requires_ready=requires_ready,
                 requires_time=requires_time,
+                serves_owners=serves_owners,
                 max_body_bytes=max_body_bytes,
                 is_lenient=is_lenient,
                 request_media_types=request_media_types,

@@ -4,11 +4,14 @@ from typing import Annotated, Generic, TypeVar
 
 import msgspec
 
+from vantra.fleet.validation import MAX_NAME_LENGTH
+
 MAX_PAGE_SIZE = 1000
 MAX_REASON_LENGTH = 1000
 
 Item = TypeVar("Item")
 Identifier = Annotated[str, msgspec.Meta(min_length=1, max_length=256)]
+Owner = Annotated[str, msgspec.Meta(min_length=1, max_length=MAX_NAME_LENGTH)]
 Reason = Annotated[
     str, msgspec.Meta(max_length=MAX_REASON_LENGTH, description="Free text for the audit log.")
 ]

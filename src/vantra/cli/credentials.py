@@ -24,16 +24,19 @@ async def issue_credentials(
         list[str] | None, typer.Argument(help="Loop ids, or names of people or programs.")
     ] = None,
     all_loops: Annotated[bool, typer.Option("--all-loops", help="One for each loop in the fleet.")] = False,
+    owner: Annotated[str | None, typer.Option(help="Restrict them to the loops of this owner.")] = None,
 ) -> None:
     """Issue credentials. For one subject, print only the credential."""
     from vantra.api.schemas import MAX_PAGE_SIZE
 
     if all_loops == bool(subjects) or (all_loops and role is not IssuableRole.LOOP):
         raise CommandError("pass either SUBJECTS, or the role loop with --all-loops", 2)
-    subjects = subjects or [loop["id"] for loop in (await session.fetch_pages("/v1/loops", 0))["items"]]
+    if not subjects:
+        loops = (await session.fetch_pages("/v1/loops", 0))["items"]
+        subjects = [loop["id"] for loop in loops if owner in (None, loop["owner"])]
     items = []
     for start in range(0, len(subjects), MAX_PAGE_SIZE):
-        body = {"role": role, "subjects": subjects[start : start + MAX_PAGE_SIZE]}
+        body = {"role": role, "subjects": subjects[start : start + MAX_PAGE_SIZE], "owner": owner}
         items += await session.client.post("/v1/credentials", body)
     columns = ("subject", "credential") if all_loops or len(items) > 1 else ("credential",)
     session.print_result(items, lambda _: print_table((), ([item[x] for x in columns] for item in items)))
@@ -65,7 +68,7 @@ async def revoke_credentials(
 
 
 async def show_identity(session: Session) -> None:
-    """Show the role, subject and id of the credential in use."""
+    """Show the role, subject, id and owner of the credential in use."""
     session.print_result(await session.client.get("/v1/identity"), print_fields)
 
 

@@ -30,6 +30,12 @@ ExpectedVersion = Annotated[
 ]
 
 
+async def _get_owner(session: Session) -> str | None:
+    """Return the owner to which the credential is restricted."""
+    owner: str | None = (await session.client.get("/v1/identity"))["owner"]
+    return owner
+
+
 async def apply_fleet(
     session: Session,
     path: Annotated[Path, typer.Argument(metavar="FLEET", help="A YAML or JSON file.")],
@@ -44,6 +50,7 @@ async def apply_fleet(
     from vantra.fleet.loading import load_fleet
     from vantra.fleet.model import Fleet
 
+    owner = await _get_owner(session) if owner is None else owner
     # An owner's file is valid only together with the cluster's settings and resources.
     body = msgspec.json.encode(load_fleet(path) if owner is None else load_document(path, Fleet, "fleet"))
     if (
@@ -162,6 +169,44 @@ def _print_difference(update: dict[str, Any]) -> None:
         f"{len(difference.removed_loops)} removed.",
         flush=True,
     )
+    if reasons := update["approval_reasons"]:
+        print("\nIt needs an operator's approval:", *map(escape_text, reasons), sep="\n  ", flush=True)
+
+
+async def list_proposals(session: Session) -> None:
+    """List the owners' changes that wait for an operator's approval."""
+    session.print_result(await session.client.get("/v1/fleet/proposals"), print_proposals)
+
+
+def print_proposals(proposals: list[dict[str, Any]]) -> None:
+    rows = (
+        (x["id"], x["owner"], x["actor"], format_time(x["created_at"]), format_sample(x["reasons"], 1))
+        for x in proposals
+    )
+    print_table(
+        ("proposal", "owner", "by", "since", "needs approval because"), rows, "No change waits for approval."
+    )
+
+
+async def approve_proposal(
+    session: Session, proposal: str, dry_run: DryRun = False, yes: Yes = False
+) -> None:
+    """Show the difference that an owner's proposal makes, and apply it."""
+    preview = await session.client.post("/v1/fleet/proposals/approve", {"id": proposal, "dry_run": True})
+    # A proposal whose change is already in the fleet is only deleted.
+    if _review_difference(session, preview, dry_run, yes):
+        update = await session.client.post("/v1/fleet/proposals/approve", {"id": proposal})
+        session.print_result(update, _print_update)
+    elif not dry_run:
+        await session.client.post("/v1/fleet/proposals/approve", {"id": proposal})
+
+
+async def reject_proposal(
+    session: Session, proposal: str, reason: Annotated[str, typer.Option(help="Text for the audit log.")] = ""
+) -> None:
+    """Delete a proposal. An owner can withdraw its own."""
+    result = await session.client.post("/v1/fleet/proposals/reject", {"id": proposal, "reason": reason})
+    session.print_result(result, lambda _: print(f"Deleted proposal {proposal}."))
 
 
 def _print_update(update: dict[str, Any]) -> None:
@@ -210,6 +255,15 @@ async def list_loops(
     offline_ids = set(await session.client.get("/v1/loops/offline"))
     loops = [loop | {"online": loop["id"] not in offline_ids} for loop in page["items"]]
     session.print_result([loop for loop in loops if not (offline and loop["online"])], _print_items)
+    if not (session.is_json or offline):
+        await print_unregistered_loops(session)
+
+
+async def print_unregistered_loops(session: Session) -> None:
+    if not await _get_owner(session) and (loops := await session.client.get("/v1/loops/unregistered")):
+        print()
+        rows = ((x["id"], format_time(x["seen_at"])) for x in loops)
+        print_table(("connects without a fleet entry", "seen"), rows)
 
 
 async def list_resources(session: Session) -> None:
@@ -227,6 +281,9 @@ def register_commands(app: typer.Typer) -> None:
     fleet.command("add")(connect_command(add_loops))
     fleet.command("update")(connect_command(update_loops))
     fleet.command("remove")(connect_command(remove_loops))
+    fleet.command("proposals")(connect_command(list_proposals))
+    fleet.command("approve")(connect_command(approve_proposal))
+    fleet.command("reject")(connect_command(reject_proposal))
     fleet.command("show")(connect_command(show_fleet))
     fleet.command("loops")(connect_command(list_loops))
     fleet.command("resources")(connect_command(list_resources))

@@ -61,7 +61,12 @@ async def _print_coverage(
         return
     last_sweep = None if sweep or loop or resource else (await session.client.get("/v1/status"))["sweep"]
     # An active full sweep has already counted the whole map.
-    if last_sweep and last_sweep["kind"] == "full" and last_sweep["progress"]["open_count"]:
+    if (
+        last_sweep
+        and last_sweep["kind"] == "full"
+        and last_sweep["progress"]["open_count"]
+        and not (await session.client.get("/v1/identity"))["owner"]
+    ):
         map_output.print_coverage(last_sweep["progress"])
     else:
         map_output.print_coverage(

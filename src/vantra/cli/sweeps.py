@@ -10,7 +10,7 @@ import typer
 
 from vantra.cli.connection import Session, connect_command
 from vantra.cli.errors import CommandError
-from vantra.cli.fleet import print_pending_changes
+from vantra.cli.fleet import print_pending_changes, print_proposals
 from vantra.cli.held_time import print_held_hours
 from vantra.cli.output import (
     escape_text,
@@ -42,7 +42,14 @@ ActiveSweepArgument = Annotated[
 
 async def show_status(session: Session) -> None:
     """Show the sweep's progress and cost, connected loops, quarantines and stops."""
+    from vantra.api.errors import ApiError
+
     session.print_result(await session.client.get("/v1/status"), _print_status)
+    if not session.is_json:
+        with suppress(ApiError):  # The status is also served with a full store, and to a loop's credential.
+            if proposals := await session.client.get("/v1/fleet/proposals"):
+                print()
+                print_proposals(proposals)
 
 
 def _print_status(status: dict[str, Any]) -> None:

@@ -25,7 +25,7 @@ from vantra.protocol.sweeps import ConflictError
 from vantra.protocol.views import FleetUpdate
 from vantra.store.fleet_queue import QUEUE_STATUS_KEY, FleetQueue, QueueRepository, decode_status
 from vantra.store.fleets import FleetHead, FleetRecord, FleetRepository
-from vantra.store.interface import Compare, Entry, Store
+from vantra.store.interface import Compare, Delete, Entry, Put, Store
 from vantra.store.mirror import follow_prefix
 
 ACTIVATION_TIMEOUT_SECONDS = 5.0
@@ -52,10 +52,18 @@ class NewestFleet(NamedTuple):
             return 0
         return self.pending.loop_versions.get(loop_id) or self.current.record.get_loop_version(loop_id)
 
+    def build_owner_edit(self, fleet: Fleet, owner: str, expected_version: int | None) -> FleetEdit:
+        version = self.version if expected_version is None else expected_version
+        return build_owner_edit(self.topology, fleet, owner, version)
 
-class _Proposal(NamedTuple):
+
+class FleetChange(NamedTuple):
     patch: FleetPatch
     difference: FleetDifference
+    approval_reasons: tuple[str, ...] = ()
+    # These two are added to the transaction that saves it.
+    compares: tuple[Compare, ...] = ()
+    operations: tuple[Put | Delete, ...] = ()
 
 
 class FleetRequests:
@@ -101,7 +109,7 @@ class FleetRequests:
     ) -> FleetUpdate:
         """Replace the whole fleet with the validated `fleet`."""
 
-        def propose_change(newest: NewestFleet) -> _Proposal:
+        def propose_change(newest: NewestFleet) -> FleetChange:
             oldest_version = newest.queue.counter.requested_version
             if expected_version is not None and not oldest_version <= expected_version <= newest.version:
                 state = "" if newest.pending.is_empty else ", which is pending"
@@ -110,13 +118,15 @@ class FleetRequests:
                     f"but the fleet is at version {newest.version}{state}"
                 )
             difference = compute_difference(newest.topology.fleet, fleet)
-            return _Proposal(build_patch(difference, fleet), difference)
+            return FleetChange(build_patch(difference, fleet), difference)
 
-        return await self._submit_request(propose_change, dry_run, actor, fleet)
+        return await self.submit_change(partial(self._run_blocking, propose_change), dry_run, actor, fleet)
 
     async def edit_fleet(self, edit: FleetEdit, dry_run: bool = False, actor: str = "") -> FleetUpdate:
         """Make all of `edit` or nothing. With `dry_run`, a loop needs no expected version."""
-        return await self._submit_request(lambda x: self._propose_edit(x, edit, dry_run), dry_run, actor)
+        return await self.submit_change(
+            lambda newest: self._run_blocking(self.propose_edit, newest, edit, dry_run), dry_run, actor
+        )
 
     async def apply_owner_fleet(
         self,
@@ -128,13 +138,12 @@ class FleetRequests:
     ) -> FleetUpdate:
         """Replace the loops of `owner`. Only a change of one of those since `expected_version` conflicts."""
 
-        def propose_change(newest: NewestFleet) -> _Proposal:
-            version = newest.version if expected_version is None else expected_version
-            return self._propose_edit(newest, build_owner_edit(newest.topology, fleet, owner, version), False)
+        def propose_change(newest: NewestFleet) -> FleetChange:
+            return self.propose_edit(newest, newest.build_owner_edit(fleet, owner, expected_version), False)
 
-        return await self._submit_request(propose_change, dry_run, actor)
+        return await self.submit_change(partial(self._run_blocking, propose_change), dry_run, actor)
 
-    def _propose_edit(self, newest: NewestFleet, edit: FleetEdit, is_preview: bool) -> _Proposal:
+    def propose_edit(self, newest: NewestFleet, edit: FleetEdit, is_preview: bool) -> FleetChange:
         patch, topology = edit.build_patch(), newest.topology
         if not newest.version:
             raise ConflictError("the cluster has no fleet: run 'vantra fleet apply' without --owner first")
@@ -145,11 +154,11 @@ class FleetRequests:
         versions |= {x: version for x, version in edit.expected_versions.items() if x in patch.loops}
         if conflicts := list(islice(_describe_conflicts(newest, versions), MAX_REPORTED_PROBLEMS)):
             raise ConflictError("\n".join(conflicts))
-        return _Proposal(patch, difference)
+        return FleetChange(patch, difference)
 
-    async def _submit_request(
+    async def submit_change(
         self,
-        propose_change: Callable[[NewestFleet], _Proposal],
+        propose_change: Callable[[NewestFleet], Awaitable[FleetChange]],
         dry_run: bool,
         actor: str,
         first_fleet: Fleet | None = None,
@@ -158,10 +167,12 @@ class FleetRequests:
         async with self._lock:
             while True:
                 newest = await self.load_newest()
-                patch, difference = await self._run_blocking(propose_change, newest)
+                patch, difference, reasons, compares, operations = await propose_change(newest)
                 if dry_run or difference.is_empty:
                     risks = await self._run_blocking(_list_risks, newest, patch)
-                    return FleetUpdate(newest.version, difference, not newest.pending.is_empty, risks=risks)
+                    return FleetUpdate(
+                        newest.version, difference, not newest.pending.is_empty, (), risks, reasons
+                    )
                 queue, version = newest.queue, newest.version + 1
                 put = self._audit.build_put(
                     actor, "apply_fleet", f"version {version}", _summarize_difference(difference)
@@ -173,7 +184,9 @@ class FleetRequests:
                         return FleetUpdate(1, difference)
                     continue
                 patch = replace(patch, loop_versions=dict.fromkeys(patch.loops, version))
-                if await self._queue.save_request(version, patch, [queue.counter_guard], [put]):
+                if await self._queue.save_request(
+                    version, patch, [queue.counter_guard, *compares], [put, *operations]
+                ):
                     break
         changes = await self._wait_for_activation(version, patch)
         return FleetUpdate(version, difference, changes is not None, changes or ())
@@ -227,6 +240,9 @@ def _list_risks(newest: NewestFleet, patch: FleetPatch) -> tuple[str, ...]:
     risks = list_risky_changes(Fleet((), old_loops, old.settings), Fleet(resources, loops, settings))
     for loop in loops:
         digests = record.earlier_digests.get(loop.id, ())
+        if loop.id in newest.pending.loops:  # The record lacks the values that a pending change replaces.
+            in_force = newest.current.topology.loops.get(loop.id)
+            digests += tuple(list_replaced_digests(in_force, old.loops.get(loop.id)).values())
         restored = list_replaced_digests(loop, old.loops.get(loop.id)) if digests else {}
         if not (fields := [field for field, digest in restored.items() if digest in digests]):
             continue

@@ -29,6 +29,7 @@ from vantra.coordinator.membership.presence import Presence
 from vantra.coordinator.membership.quorum import QuorumMonitor
 from vantra.coordinator.membership.service_clock import ServiceClock
 from vantra.coordinator.membership.wall_clock_vote import WallClockVote
+from vantra.coordinator.owner_requests import OwnerRequests
 from vantra.coordinator.plans import Plans
 from vantra.coordinator.replication.members import Members
 from vantra.coordinator.replication.peers import Peers, PeerTransport, SingleNodeTransport
@@ -120,6 +121,9 @@ class Coordinator:
         )
         self.audit = AuditLog(store, service_clock, rng)
         self.fleets = FleetRegistry(store, self.audit, run_blocking)
+        self.owner_requests = OwnerRequests(
+            store, self.fleets.requests, self.audit, service_clock, run_blocking
+        )
         self.rounds = RoundFeed(store, self.fleets, run_blocking)
         self.nodes = NodeRegistry(store)
         self._members = Members(store, self.election, peers, timing)

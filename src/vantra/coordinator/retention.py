@@ -6,18 +6,20 @@ The limits are counts and not ages, so that a wrong clock cannot erase the audit
 import asyncio
 from collections.abc import Container
 from contextlib import suppress
+from urllib.parse import quote
 
 import msgspec
 
 from vantra.coordinator.audit import AUDIT_PREFIX
 from vantra.coordinator.fleet_registry import FleetRegistry
-from vantra.coordinator.membership.loop_faults import FAULT_PREFIX
+from vantra.coordinator.membership.loop_faults import FAULT_PREFIX, UNREGISTERED_PREFIX
 from vantra.coordinator.safety.incarnations import INCARNATION_PREFIX
 from vantra.coordinator.safety.stop_records import CLEARED_PREFIX, CONFIRMED_PREFIX, COPY_PREFIX
 from vantra.store.interface import MAX_TRANSACTION_OPERATIONS, Delete, Store, StoreError
 from vantra.store.mirror import iterate_pages
 
-SUBJECT_PREFIX = "subjects/"  # The names for which the API has issued credentials.
+# The names for which the API has issued credentials. The value is the owner of the last one, if any.
+SUBJECT_PREFIX = "subjects/"
 INTERVAL_SECONDS = 3600.0  # Event-loop time.
 
 
@@ -25,6 +27,11 @@ class RetentionLimits(msgspec.Struct, frozen=True):
     audit_record_count: int = 100_000
     cleared_stop_count: int = 10_000
     subject_count: int = 200_000
+    unregistered_loop_count: int = 1000
+
+
+def format_subject_key(role: str, subject: str) -> str:
+    return f"{SUBJECT_PREFIX}{role}/{quote(subject, safe='')}"
 
 
 async def prune_periodically(store: Store, fleets: FleetRegistry) -> None:
@@ -50,6 +57,7 @@ async def prune_records(store: Store, limits: RetentionLimits) -> None:
         *(await _list_newest_first(store, SUBJECT_PREFIX))[limits.subject_count :],
         # Unlike revisions, the order of audit keys survives a restore.
         *sorted(await _list_newest_first(store, AUDIT_PREFIX))[limits.audit_record_count :],
+        *(await _list_newest_first(store, UNREGISTERED_PREFIX))[limits.unregistered_loop_count :],
     ]
     await _delete_keys(store, keys)
 

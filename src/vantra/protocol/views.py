@@ -10,6 +10,7 @@ from msgspec.structs import astuple
 
 from vantra.fleet.difference import FleetDifference
 from vantra.fleet.model import Loop, ParameterAmplitudes
+from vantra.fleet.visibility import UNRESTRICTED, Visibility
 from vantra.protocol.fleets import PendingChange
 from vantra.protocol.reasons import ReasonDescription
 from vantra.protocol.verdicts import EvidenceTrace, TimeSpan, UndecidedReason, Verdict
@@ -224,6 +225,7 @@ class PairFilter(msgspec.Struct, frozen=True):
     reason: UndecidedReason | None = None
     loop: str | None = None
     resource: str | None = None
+    visibility: Visibility = UNRESTRICTED
 
 
 class MapCoverage(msgspec.Struct, frozen=True):
@@ -250,6 +252,7 @@ class CouplingFilter(msgspec.Struct, frozen=True):
     receiver: str | None = None
     resource: str | None = None
     owner: str | None = None
+    visibility: Visibility = UNRESTRICTED
 
 
 class LoopCouplings(msgspec.Struct, frozen=True):
@@ -284,6 +287,7 @@ class ResourceMatrix(msgspec.Struct, frozen=True):
 
     H: harmful. E: coupled through another resource. C: otherwise coupled. U: uncoupled.
     R: uncoupled at a reduced amplitude. X: undecided. O: open. N: not measured. -: not a pair.
+    P: private, because neither loop belongs to the credential's owner.
 
     `notes[i][j]` qualifies it. G: an effect is on a channel without a goal, so it may be harmful.
     X: a later sweep could not renew the verdict. F: the verdict is from before a fleet change. -: none.
@@ -345,3 +349,4 @@ class FleetUpdate(msgspec.Struct, frozen=True):
     risks: tuple[
         str, ...
     ] = ()  # Of a dry run: the changes that permit more than before, or undo a newer one.
+    approval_reasons: tuple[str, ...] = ()  # Of a dry run: why an operator must approve an owner's change.

@@ -6,10 +6,10 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from vantra.api.credentials import Role
+from vantra.api.credentials import Principal, Role
 from vantra.api.errors import ApiError
 from vantra.api.routing import OPERATORS, READERS, RequestContext, RouteTable
-from vantra.api.schemas import MAX_PAGE_SIZE, Acknowledgment, Identifier, Input, Reason
+from vantra.api.schemas import MAX_PAGE_SIZE, Acknowledgment, Identifier, Input, Owner, Reason
 from vantra.store.interface import StoreError
 
 routes = RouteTable()
@@ -25,6 +25,7 @@ class Identity(msgspec.Struct, frozen=True):
     role: Role
     subject: str
     credential_id: str
+    owner: str | None  # If set, the role applies only to this owner's loops.
 
 
 class IssuedCredential(Identity, frozen=True):
@@ -34,6 +35,7 @@ class IssuedCredential(Identity, frozen=True):
 class CredentialRequest(Input, frozen=True):
     role: IssuableRole
     subjects: Annotated[list[Identifier], msgspec.Meta(min_length=1, max_length=MAX_PAGE_SIZE)]
+    owner: Annotated[Owner | None, msgspec.Meta(description="Restrict them to this owner's loops.")] = None
 
 
 class RevocationRequest(Input, frozen=True):
@@ -46,45 +48,74 @@ class RevocationRequest(Input, frozen=True):
     ] = False
 
 
-@routes.register_route("GET", "/v1/identity", tuple(Role), requires_ready=False)
+@routes.register_route("GET", "/v1/identity", tuple(Role), requires_ready=False, serves_owners=True)
 async def get_identity(context: RequestContext) -> Identity:
     """Get the role, subject and id of the request's credential."""
     if context.services.is_readable:
         with suppress(StoreError, TimeoutError):
             async with asyncio.timeout(_STORE_TIMEOUT_SECONDS):
                 await context.services.access.record_credential_id(context.principal)
-    return Identity(context.principal.role, context.principal.subject, context.principal.credential_id)
+    return Identity(*_list_identity_fields(context.principal))
 
 
-@routes.register_route("GET", "/v1/peers", READERS, requires_ready=False)
+def _list_identity_fields(principal: Principal) -> tuple[Role, str, str, str | None]:
+    return principal.role, principal.subject, principal.credential_id, principal.owner or None
+
+
+@routes.register_route("GET", "/v1/peers", READERS, requires_ready=False, serves_owners=True)
 async def list_peers(context: RequestContext) -> list[str]:
     """List the API addresses of the other nodes, which accept the same credentials."""
     return context.services.stop_forwarder.peer_urls
 
 
-@routes.register_route("POST", "/v1/credentials", OPERATORS)
+@routes.register_route("POST", "/v1/credentials", OPERATORS, serves_owners=True)
 async def issue_credentials(context: RequestContext, body: CredentialRequest) -> list[IssuedCredential]:
     """Issue one credential per subject.
 
     A loop's subject is its id; the loop need not be in the fleet yet. Earlier credentials stay valid.
+    An owner issues only the credentials of its loops in the fleet, and they have that owner.
     """
-    issued = await context.services.access.issue_credentials(Role(body.role), body.subjects)
+    await _require_own_loops(context, body.role, body.subjects)
+    if body.owner and context.principal.owner not in ("", body.owner):
+        raise ApiError(403, "forbidden", f"owner is {body.owner!r}: must be {context.principal.owner!r}")
+    if body.owner and (body.owner != body.owner.strip() or not body.owner.isprintable()):
+        raise ValueError(f"owner is {body.owner!r}: must be printable, without surrounding spaces")
+    owner = body.owner or context.principal.owner
+    return await issue_audited_credentials(context, Role(body.role), body.subjects, owner)
+
+
+async def _require_own_loops(context: RequestContext, role: IssuableRole, subjects: list[str]) -> None:
+    if not context.principal.owner:
+        return
+    if role != "loop":
+        raise ApiError(403, "forbidden", f"role is {role!r}: an owner manages only the credentials of loops")
+    topology = (await context.coordinator.fleets.requests.load_newest()).topology
+    for subject in subjects:
+        context.visibility.require_loop(topology, subject)
+
+
+async def issue_audited_credentials(
+    context: RequestContext, role: Role, subjects: list[str], owner: str, records_subjects: bool = True
+) -> list[IssuedCredential]:
+    issued = await context.services.access.issue_credentials(role, subjects, owner, records_subjects)
     # Otherwise an operator who was revoked meanwhile would get a credential of the next generation.
     await context.services.access.check_revocation(context.principal)
-    items = [IssuedCredential(p.role, p.subject, p.credential_id, credential) for p, credential in issued]
+    items = [IssuedCredential(*_list_identity_fields(x), credential) for x, credential in issued]
     detail = ", ".join(f"{item.subject} ({item.credential_id})" for item in items[:_AUDITED_SUBJECT_COUNT])
     if len(items) > _AUDITED_SUBJECT_COUNT:
         detail += f" and {len(items) - _AUDITED_SUBJECT_COUNT} more"
-    await context.coordinator.audit.append_record(context.actor, _ISSUE_ACTION, body.role, detail)
+    detail += f", for owner {owner}" if owner else ""
+    await context.coordinator.audit.append_record(context.actor, _ISSUE_ACTION, role, detail)
     return items
 
 
-@routes.register_route("POST", "/v1/credentials/revoke", OPERATORS)
+@routes.register_route("POST", "/v1/credentials/revoke", OPERATORS, serves_owners=True)
 async def revoke_credentials(context: RequestContext, body: RevocationRequest) -> Acknowledgment:
     """Revoke one credential, or without `credential_id` all that the subject has so far.
 
     Agent connections that use a revoked credential are closed.
     """
+    await _require_own_loops(context, body.role, [body.subject])
     own = context.principal
     if (body.role, body.subject) == (own.role, own.subject) and body.credential_id in (
         None,

@@ -7,8 +7,10 @@ import msgspec
 from aiohttp import web
 
 from vantra.api.export_formats import CsvEncoder
-from vantra.api.routing import OPERATORS, READERS, RequestContext, RouteTable
+from vantra.api.routing import OPERATORS, READERS, READERS_AND_LOOPS, RequestContext, RouteTable
 from vantra.api.schemas import Identifier, Input, Item, ListPage, PageQuery
+from vantra.coordinator.diagnosis.results import HarmReport
+from vantra.coordinator.maps.directory import resolve_name
 from vantra.protocol.diagnoses import (
     DiagnosisPlan,
     DiagnosisPolicy,
@@ -50,6 +52,12 @@ def _select_page(items: list[Item], query: PageQuery) -> ListPage[Item]:
     return ListPage(items[int(cursor) : end], len(items), str(end) if end < len(items) else None)
 
 
+async def _load_harms(context: RequestContext, query: HarmsQuery) -> HarmReport:
+    report, redactor = await context.coordinator.diagnoses.load_harms(query.loop), context.redactor
+    pairs = [x for x in report.unmeasured_pairs if redactor.covers_pair(x.sender, x.receiver)]
+    return HarmReport(redactor.redact_harms(report.rows), pairs)
+
+
 @routes.register_route("POST", "/v1/diagnoses/plan", OPERATORS)
 async def plan_diagnosis(context: RequestContext, request: DiagnosisRequest) -> DiagnosisPlan:
     """Estimate what a diagnosis would cost, whom it would hold and what it would push. Nothing starts."""
@@ -62,18 +70,26 @@ async def start_diagnosis(context: RequestContext, request: DiagnosisRequest) ->
     return await context.coordinator.diagnoses.start_diagnosis(request, context.actor)
 
 
-@routes.register_route("GET", "/v1/diagnosis", READERS, requires_time=False)
+@routes.register_route("GET", "/v1/diagnosis", READERS, serves_owners=True, requires_time=False)
 async def get_diagnosis(context: RequestContext, query: SenderQuery) -> DiagnosisView:
     """Get a sender's response curves and limits, and where it runs in ordinary operation."""
-    return await context.coordinator.diagnoses.get_diagnosis(query.sender)
+    view = await context.coordinator.diagnoses.get_diagnosis(query.sender)
+    sender = resolve_name("loop", query.sender, context.coordinator.fleets.topology.loops)
+    return context.redactor.redact_diagnosis(sender, view)
 
 
 @routes.register_route(
-    "GET", "/v1/limits", READERS, response_media_types=tuple(_MEDIA_TYPES.values()), requires_time=False
+    "GET",
+    "/v1/limits",
+    READERS_AND_LOOPS,
+    serves_owners=True,
+    response_media_types=tuple(_MEDIA_TYPES.values()),
+    requires_time=False,
 )
 async def export_limits(context: RequestContext, query: LimitsQuery) -> web.StreamResponse:
     """Export the recommended ranges that are narrower than the configured ones."""
     rows = await context.coordinator.diagnoses.list_limits(query.loop)
+    rows = context.redactor.redact_limit_rows(rows)
     if query.format == "csv":
         encoder = CsvEncoder(LimitRow)
         body = encoder.header + encoder.encode_rows(rows)
@@ -84,18 +100,18 @@ async def export_limits(context: RequestContext, query: LimitsQuery) -> web.Stre
     return web.Response(body=body, content_type=_MEDIA_TYPES[query.format], charset="utf-8")
 
 
-@routes.register_route("GET", "/v1/harms", READERS, requires_time=False)
+@routes.register_route("GET", "/v1/harms", READERS, serves_owners=True, requires_time=False)
 async def list_harms(context: RequestContext, query: HarmsQuery) -> HarmPage:
     """Rank the diagnosed channels by their mean harm in ordinary operation, relative to their tolerance."""
-    report = await context.coordinator.diagnoses.load_harms(query.loop)
+    report = await _load_harms(context, query)
     page, counts = _select_page(report.rows, query), Counter(x.reason for x in report.unmeasured_pairs)
     return HarmPage(page.items, page.total_count, page.next_cursor, dict(counts.most_common()))
 
 
-@routes.register_route("GET", "/v1/harms/unmeasured", READERS, requires_time=False)
+@routes.register_route("GET", "/v1/harms/unmeasured", READERS, serves_owners=True, requires_time=False)
 async def list_unmeasured_harms(context: RequestContext, query: HarmsQuery) -> ListPage[UnmeasuredPair]:
     """List the harmful couplings whose harm in ordinary operation is unknown, each with the reason."""
-    return _select_page((await context.coordinator.diagnoses.load_harms(query.loop)).unmeasured_pairs, query)
+    return _select_page((await _load_harms(context, query)).unmeasured_pairs, query)
 
 
 @routes.register_route("GET", "/v1/diagnoses/policy", READERS)

@@ -17,6 +17,7 @@ from vantra.api.schemas import Input, SweepId
 from vantra.coordinator.maps.export import MapExporter, map_in_order
 from vantra.coordinator.maps.snapshots import MapSnapshots
 from vantra.coordinator.scale import LARGE_LOOP_COUNT
+from vantra.fleet.visibility import UNRESTRICTED, Visibility
 from vantra.protocol.views import VerdictRow, VerdictView
 from vantra.store.receivers import MapEntry
 
@@ -43,7 +44,12 @@ class ExportQuery(Input, frozen=True):
 
 
 @routes.register_route(
-    "GET", "/v1/export", READERS, response_media_types=tuple(MEDIA_TYPES.values()), requires_time=False
+    "GET",
+    "/v1/export",
+    READERS,
+    serves_owners=True,
+    response_media_types=tuple(MEDIA_TYPES.values()),
+    requires_time=False,
 )
 async def export_map(context: RequestContext, query: ExportQuery) -> web.StreamResponse:
     """Stream all verdicts, or only the couplings, as CSV, JSON Lines or GraphML.
@@ -55,11 +61,13 @@ async def export_map(context: RequestContext, query: ExportQuery) -> web.StreamR
         raise ApiError(400, "invalid_request", "an export needs HTTP/1.1, which reveals a truncated response")
     maps = context.coordinator.maps
     if query.format != "graphml" and not (query.coupled_only or query.sweep):
-        records = encode_live_map(context.coordinator.snapshots, maps.exporter, query.format)
+        records = encode_live_map(
+            context.coordinator.snapshots, maps.exporter, query.format, visibility=context.visibility
+        )
         async with aclosing(records):
             chunks = await _prefetch_item(records)
             return await _send_export(context.request, query, chunks)
-    loops, couplings = await maps.export_couplings(sweep_id=query.sweep)
+    loops, couplings = await maps.export_couplings(sweep_id=query.sweep, visibility=context.visibility)
     if query.format != "graphml":
         chunks = encode_csv(couplings, VerdictView) if query.format == "csv" else encode_json_lines(couplings)
         return await _send_export(context.request, query, chunks)
@@ -67,10 +75,16 @@ async def export_map(context: RequestContext, query: ExportQuery) -> web.StreamR
 
 
 async def encode_live_map(
-    snapshots: MapSnapshots, exporter: MapExporter, export_format: str, min_pool_loops: int = LARGE_LOOP_COUNT
+    snapshots: MapSnapshots,
+    exporter: MapExporter,
+    export_format: str,
+    min_pool_loops: int = LARGE_LOOP_COUNT,
+    visibility: Visibility = UNRESTRICTED,
 ) -> AsyncGenerator[bytes, None]:
     snapshot = await snapshots.open_map(None)
-    uses_pool = len(snapshot.fleet.topology.loops) >= min_pool_loops and exporter.active_count < _MAX_POOLS
+    topology = snapshot.fleet.topology
+    is_large = len(topology.loops) >= min_pool_loops and not visibility.is_restricted
+    uses_pool = is_large and exporter.active_count < _MAX_POOLS
     pool = EncoderPool(export_format, snapshot.fleet.record)
 
     async def encode_entries(entries: list[MapEntry]) -> bytes:
@@ -81,14 +95,18 @@ async def encode_live_map(
         parts = []
         for entry in entries:
             state = await snapshot.receivers.resolve_state(entry, snapshot.revision)
-            rows = snapshot.fleet.record.build_rows(state.verdicts, snapshot.fleet.topology.loops)
+            rows = snapshot.fleet.record.build_rows(
+                visibility.select_pairs(topology, state.verdicts), topology.loops
+            )
             parts.append(ROW_ENCODERS[export_format](rows))
             if len(parts) % _STATES_PER_YIELD == 0:
                 await asyncio.sleep(0)
         return b"".join(parts)
 
     header = CsvEncoder(VerdictRow).header if export_format == "csv" else b""
-    chunks = map_in_order(encode_entries, exporter.iterate_entries(snapshot), POOL_SIZE if uses_pool else 1)
+    chunks = map_in_order(
+        encode_entries, exporter.iterate_entries(snapshot, visibility), POOL_SIZE if uses_pool else 1
+    )
     async with aclosing(pool), aclosing(chunks):
         yield header + await anext(chunks, b"")
         async for chunk in chunks:

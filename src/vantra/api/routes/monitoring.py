@@ -11,7 +11,7 @@ from prometheus_client.core import GaugeMetricFamily, Metric
 
 from vantra.api.errors import ApiError
 from vantra.api.readiness import is_ready_or_full, require_ready_or_full
-from vantra.api.routing import PUBLIC, READERS, RequestContext, RouteTable
+from vantra.api.routing import PUBLIC, READERS, READERS_AND_LOOPS, RequestContext, RouteTable
 from vantra.api.schemas import ListPage, PageQuery
 from vantra.coordinator.node import Coordinator
 from vantra.protocol.records import VoidReason
@@ -44,36 +44,47 @@ class Health(msgspec.Struct, frozen=True):
     is_leader: bool
 
 
-@routes.register_route("GET", "/v1/status", READERS, requires_time=False)
+@routes.register_route("GET", "/v1/status", READERS_AND_LOOPS, serves_owners=True, requires_time=False)
 async def get_status(context: RequestContext) -> Status:
     """Get the service time, the sweep's progress and the counts of holds, quarantines and stops."""
     require_ready_or_full(context.services)
     coordinator = context.coordinator
+    status, redactor = await coordinator.sweeps.get_status(), context.redactor
+    sweep = status.sweep and redactor.redact_sweep(status.sweep)
+    pending_changes = redactor.redact_pending_changes(status.pending_changes)
+    faults = redactor.select_values(coordinator.faults.list_faults())
     return Status(
-        **msgspec.structs.asdict(await coordinator.sweeps.get_status()),
+        **msgspec.structs.asdict(
+            msgspec.structs.replace(status, sweep=sweep, pending_changes=pending_changes)
+        ),
         online_loop_count=coordinator.presence.online_count,
         quarantine_count=len(coordinator.quarantines.list_alerts()),
         stop_count=len(coordinator.stops.list_stops()),
-        misbehaving_loops=dict(itertools.islice(coordinator.faults.list_faults().items(), MAX_LISTED_FAULTS)),
+        misbehaving_loops=dict(itertools.islice(faults.items(), MAX_LISTED_FAULTS)),
         is_store_full=coordinator.election.is_store_full,
         is_restore_unconfirmed=coordinator.quarantines.is_restore_unconfirmed,
     )
 
 
-@routes.register_route("GET", "/v1/holds", READERS)
+@routes.register_route("GET", "/v1/holds", READERS, serves_owners=True)
 async def list_holds(context: RequestContext, query: PageQuery) -> ListPage[HeldLoop]:
     """List the loops that the current rounds hold now, by id."""
-    holds = sorted(context.coordinator.sweeps.list_held_loops(), key=lambda hold: hold.loop)
+    holds, redactor = context.coordinator.sweeps.list_held_loops(), context.redactor
+    holds = sorted((x for x in holds if redactor.covers_loop(x.loop)), key=lambda hold: hold.loop)
     remaining = [hold for hold in holds if hold.loop > (query.cursor or "")]
     items = remaining[: query.limit]
     return ListPage(items, len(holds), items[-1].loop if len(remaining) > query.limit else None)
 
 
-@routes.register_route("GET", "/v1/loops/offline", READERS)
+@routes.register_route("GET", "/v1/loops/offline", READERS, serves_owners=True)
 async def list_offline_loops(context: RequestContext) -> list[str]:
     """List the ids of the loops whose agent is connected to no node."""
     topology = (await context.coordinator.fleets.load_current()).topology
-    return [loop_id for loop_id in topology.loops if not context.coordinator.presence.is_online(loop_id)]
+    return [
+        x.id
+        for x in context.visibility.list_loops(topology)
+        if not context.coordinator.presence.is_online(x.id)
+    ]
 
 
 @routes.register_route("GET", "/healthz", PUBLIC, requires_ready=False)

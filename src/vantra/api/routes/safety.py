@@ -122,7 +122,7 @@ async def accept_forwarded_stop(context: RequestContext, stop: ForwardedStop) ->
     )
 
 
-@routes.register_route("GET", "/v1/stops", READERS, requires_ready=False)
+@routes.register_route("GET", "/v1/stops", READERS, serves_owners=True, requires_ready=False)
 async def list_stops(context: RequestContext) -> list[StopView]:
     """List the emergency stops in force and their unconfirmed loops.
 
@@ -133,6 +133,7 @@ async def list_stops(context: RequestContext) -> list[StopView]:
         is_complete = is_ready_or_full(context.services)
     except StoreError:
         statuses, is_complete = context.coordinator.stops.list_local_statuses(), False
+    statuses = context.redactor.redact_stops(statuses)
     if not (statuses or is_complete):
         raise build_not_ready_error(
             context.services, "the node knows no emergency stop, but it has no quorum"
@@ -147,11 +148,12 @@ async def release_stop(context: RequestContext, body: StopRelease) -> Acknowledg
     return Acknowledgment()
 
 
-@routes.register_route("GET", "/v1/quarantines", READERS, requires_time=False)
+@routes.register_route("GET", "/v1/quarantines", READERS, serves_owners=True, requires_time=False)
 async def list_quarantines(context: RequestContext) -> list[Quarantine]:
     """List the senders whose lease expired without proof of neutral, oldest first."""
     require_ready_or_full(context.services)
-    return await context.coordinator.quarantines.list_quarantines()
+    quarantines = await context.coordinator.quarantines.list_quarantines()
+    return context.redactor.redact_quarantines(quarantines)
 
 
 @routes.register_route("POST", "/v1/quarantines/release", OPERATORS)
@@ -177,11 +179,11 @@ async def confirm_restore(context: RequestContext, body: RestoreConfirmation) ->
     )
 
 
-@routes.register_route("GET", "/v1/amplitudes", READERS, requires_time=False)
+@routes.register_route("GET", "/v1/amplitudes", READERS, serves_owners=True, requires_time=False)
 async def list_amplitudes(context: RequestContext) -> list[ReducedAmplitude]:
     """List the senders whose amplitude a guardrail violation has reduced."""
     topology = (await context.coordinator.fleets.load_current()).topology
-    return await context.coordinator.amplitudes.list_amplitudes(topology)
+    return context.redactor.select_amplitudes(await context.coordinator.amplitudes.list_amplitudes(topology))
 
 
 @routes.register_route("POST", "/v1/amplitudes/reset", OPERATORS)

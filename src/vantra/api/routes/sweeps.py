@@ -51,24 +51,24 @@ class SweepSelector(Input, frozen=True):
     id: SweepId | None = None
 
 
-@routes.register_route("GET", "/v1/sweeps", READERS, requires_time=False)
+@routes.register_route("GET", "/v1/sweeps", READERS, serves_owners=True, requires_time=False)
 async def list_sweeps(context: RequestContext) -> list[Sweep]:
     """List the retained sweeps with their progress and cost."""
     require_ready_or_full(context.services)
-    return await context.coordinator.sweeps.list_sweeps()
+    return list(map(context.redactor.redact_sweep, await context.coordinator.sweeps.list_sweeps()))
 
 
-@routes.register_route("GET", "/v1/sweep", READERS, requires_time=False)
+@routes.register_route("GET", "/v1/sweep", READERS, serves_owners=True, requires_time=False)
 async def get_sweep(context: RequestContext, query: SweepQuery) -> Sweep:
     """Get one sweep."""
     require_ready_or_full(context.services)
-    return await context.coordinator.sweeps.get_sweep(query.id)
+    return context.redactor.redact_sweep(await context.coordinator.sweeps.get_sweep(query.id))
 
 
-@routes.register_route("GET", "/v1/sweeps/cost", READERS)
+@routes.register_route("GET", "/v1/sweeps/cost", READERS, serves_owners=True)
 async def get_sweep_cost(context: RequestContext) -> MeasuredSweep:
     """Get the fleet of the last completed full sweep and each loop's cost, on which `vantra plan` builds."""
-    return await context.coordinator.sweeps.repository.load_measured_sweep()
+    return context.redactor.redact_cost(await context.coordinator.sweeps.repository.load_measured_sweep())
 
 
 @routes.register_route("POST", "/v1/sweeps/estimate", OPERATORS)

@@ -8,7 +8,7 @@ const channel = new BroadcastChannel("vantra.session");
 /** Dispatches "rejected" when the node refuses the credential, and "shared" when another tab provides one. */
 export const session = Object.assign(new EventTarget(), { identity: null, peerUrls: [], reasons: {} });
 
-export const isOperator = () => session.identity?.role === "operator";
+export const isOperator = () => session.identity?.role === "operator" && !session.identity.owner;
 
 export const getCredential = () => sessionStorage.getItem(STORAGE_KEY);
 

@@ -9,6 +9,7 @@ from vantra.coordinator.fleet_registry import FleetVersion
 from vantra.documents.errors import format_value
 from vantra.fleet.model import Resource
 from vantra.fleet.topology import Topology
+from vantra.fleet.visibility import Visibility
 from vantra.protocol.views import CouplingFilter, LoopSummary, PairFilter, ResourceSummary, SearchResults
 
 Filter = TypeVar("Filter", CouplingFilter, PairFilter)
@@ -59,14 +60,28 @@ class FleetDirectory:
             for loop in topology.loops.values()
         ]
 
-    def search_entries(self, query: str, limit: int) -> SearchResults:
+    def list_loops(self, visibility: Visibility) -> list[LoopSummary]:
+        if not visibility.is_restricted:
+            return self.loops
+        return [loop for loop in self.loops if visibility.covers_loop(self.topology, loop.id)]
+
+    def list_resources(self, visibility: Visibility) -> list[ResourceSummary]:
+        if not visibility.is_restricted:
+            return self.resources
+        resource_ids = visibility.list_resources(self.topology)
+        return [resource for resource in self.resources if resource.id in resource_ids]
+
+    def search_entries(self, query: str, limit: int, visibility: Visibility) -> SearchResults:
         """Match `query` as a substring of ids, owners and `key=value` labels, ignoring case.
 
         Shorter ids come first.
         """
         text = query.strip().casefold()
         loops = [x for x, loop_text in zip(self.loops, self._loop_texts, strict=True) if text in loop_text]
-        resources = [resource for resource in self.resources if text in resource.id.casefold()]
+        loops = [loop for loop in loops if visibility.covers_loop(self.topology, loop.id)]
+        resources = [
+            resource for resource in self.list_resources(visibility) if text in resource.id.casefold()
+        ]
         loops.sort(key=lambda loop: len(loop.id))
         resources.sort(key=lambda resource: len(resource.id))
         return SearchResults(loops[:limit], resources[:limit], len(loops), len(resources))

@@ -8,6 +8,7 @@ from functools import partial
 from typing import Any, TypeVar
 
 from vantra.coordinator.maps.snapshots import MapSnapshot
+from vantra.fleet.visibility import UNRESTRICTED, Visibility
 from vantra.protocol.verdicts import Verdict
 from vantra.protocol.views import VerdictRow
 from vantra.store.interface import MAX_TRANSACTION_OPERATIONS, Store
@@ -73,10 +74,12 @@ class MapExporter:
         if batch:
             yield batch
 
-    async def iterate_entries(self, snapshot: MapSnapshot) -> AsyncGenerator[list[MapEntry], None]:
+    async def iterate_entries(
+        self, snapshot: MapSnapshot, visibility: Visibility = UNRESTRICTED
+    ) -> AsyncGenerator[list[MapEntry], None]:
         """Yield the stored states of the live map's receivers, in batches."""
         queue = asyncio.Queue[list[MapEntry] | None]()
-        reader = asyncio.create_task(self._read_entries(queue, snapshot))
+        reader = asyncio.create_task(self._read_entries(queue, snapshot, visibility))
         self.active_count += 1
         try:
             while entries := await queue.get():
@@ -103,11 +106,13 @@ class MapExporter:
                 for entry in entries:
                     yield (await snapshot.receivers.resolve_state(entry, snapshot.revision)).verdicts
 
-    async def _read_entries(self, queue: asyncio.Queue[list[MapEntry] | None], snapshot: MapSnapshot) -> None:
+    async def _read_entries(
+        self, queue: asyncio.Queue[list[MapEntry] | None], snapshot: MapSnapshot, visibility: Visibility
+    ) -> None:
         """Fill `queue` while earlier entries are encoded. None marks the end, also after a failure."""
 
         async def iterate_receivers() -> AsyncGenerator[list[str], None]:
-            loop_ids = list(snapshot.fleet.topology.loops)
+            loop_ids = visibility.list_receivers(snapshot.fleet.topology)
             for start in range(0, len(loop_ids), STATES_PER_READ):
                 yield loop_ids[start : start + STATES_PER_READ]
 

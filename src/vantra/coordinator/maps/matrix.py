@@ -4,6 +4,7 @@ from vantra.coordinator.maps.directory import summarize_resource
 from vantra.coordinator.maps.effects import assess_harm, select_effects
 from vantra.coordinator.maps.pairs import iterate_outdated_pairs
 from vantra.coordinator.maps.snapshots import MapSnapshot
+from vantra.fleet.visibility import Visibility
 from vantra.protocol.views import PairFilter, PairStatus, PairSummary, ResourceMatrix
 from vantra.store.pair_codes import DECODED_PAIR_CODES, NOT_MEASURED_CODE
 
@@ -22,12 +23,15 @@ _NOTE_TABLE = "".join(
 ).encode()
 
 
-async def build_resource_matrix(snapshot: MapSnapshot, resource_id: str, renewed_at: float) -> ResourceMatrix:
+async def build_resource_matrix(
+    snapshot: MapSnapshot, resource_id: str, renewed_at: float, visibility: Visibility
+) -> ResourceMatrix:
     topology = snapshot.fleet.topology
     senders = topology.senders_by_resource[resource_id]
     receivers = topology.receivers_by_resource[resource_id]
     columns, view = {sender: index for index, sender in enumerate(senders)}, snapshot.view_couplings()
     couplings = {receiver: view.get_row(receiver) for receiver in receivers}
+    private_columns = [columns[x] for x in senders if not visibility.covers_loop(topology, x)]
     rows, note_rows, indirect_pairs = [], [], []
     outdated_columns: dict[str, list[int]] = {}  # By receiver.
     async for pair in iterate_outdated_pairs(snapshot, PairFilter(resource=resource_id), renewed_at):
@@ -47,10 +51,13 @@ async def build_resource_matrix(snapshot: MapSnapshot, resource_id: str, renewed
                 indirect_pairs.append(
                     PairSummary(sender, receiver, *DECODED_PAIR_CODES[codes[sender]], loops)
                 )
+        for column in () if visibility.covers_loop(topology, receiver) else private_columns:
+            row[column], notes[column] = b"P-"
         if receiver in columns:
             row[columns[receiver]] = ord("-")
         rows.append(row.decode())
         note_rows.append(notes.decode())
     resource = next(resource for resource in topology.fleet.resources if resource.id == resource_id)
     summary = summarize_resource(topology, resource)
+    indirect_pairs = [x for x in indirect_pairs if visibility.covers_pair(topology, x.sender, x.receiver)]
     return ResourceMatrix(summary, senders, receivers, rows, snapshot.revision, note_rows, indirect_pairs)

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from vantra.coordinator.maps.cursors import Position
 from vantra.coordinator.maps.snapshots import RECEIVERS_PER_READ, MapSnapshot
 from vantra.fleet.topology import Topology
+from vantra.fleet.visibility import Visibility
 from vantra.protocol.sweeps import Sweep, SweepState
 from vantra.protocol.verdicts import UndecidedReason
 from vantra.protocol.views import MapCoverage, PairFilter, PairStatus, PairSummary
@@ -24,8 +25,9 @@ _CLEARED_STATUSES = (PairStatus.UNCOUPLED, PairStatus.UNCOUPLED_AT_REDUCED_AMPLI
 
 
 def list_receivers(topology: Topology, selection: PairFilter) -> list[str]:
-    """Return the sorted receivers of the pairs that the loop and resource of `selection` select."""
-    receivers = topology.loop_ids
+    """Return the sorted receivers of the pairs that `selection` can match, whatever their status."""
+    is_narrowed = selection.resource is not None or selection.loop is not None
+    receivers = topology.loop_ids if is_narrowed else selection.visibility.list_receivers(topology)
     if selection.resource is not None:
         receivers = topology.receivers_by_resource[selection.resource]
     if selection.loop is not None:
@@ -117,7 +119,7 @@ async def iterate_outdated_pairs(
 
 
 async def _count_codes(snapshot: MapSnapshot, selection: PairFilter) -> Mapping[int, int]:
-    if snapshot.archived_codes is not None and selection.loop is None and selection.resource is None:
+    if snapshot.archived_codes is not None and replace(selection, status=None, reason=None) == PairFilter():
         all_codes = b"".join(snapshot.archived_codes.values())
         return {code: all_codes.count(code) for code in set(all_codes)}
     code_counts = Counter[int]()
@@ -158,11 +160,11 @@ async def count_pairs(
 
 
 class CoverageCache:
-    """The last count of a large map. Without an active sweep, only a new fleet version changes it."""
+    """The last counts of a large map. Without an active sweep, only a new fleet version changes it."""
 
     def __init__(self) -> None:
         self._lock = asyncio.Lock()
-        self._entry: tuple[Hashable, float, MapCoverage] | None = None
+        self._entries: dict[Visibility, tuple[Hashable, float, MapCoverage]] = {}
 
     async def get_coverage(
         self, snapshot: MapSnapshot, selection: PairFilter, last_sweep: Sweep | None, renewed_at: float
@@ -172,10 +174,11 @@ class CoverageCache:
         is_changing = snapshot.is_live and last_sweep and not last_sweep.state.is_finished
         async with self._lock:
             now = asyncio.get_running_loop().time()
-            if not self._entry or self._entry[0] != key or (is_changing and now > self._entry[1]):
+            entry = self._entries.get(selection.visibility)
+            if not entry or entry[0] != key or (is_changing and now > entry[1]):
                 coverage = await count_pairs(snapshot, selection, renewed_at)
-                self._entry = key, now + MAX_COVERAGE_AGE_SECONDS, coverage
-            return self._entry[2]
+                entry = self._entries[selection.visibility] = key, now + MAX_COVERAGE_AGE_SECONDS, coverage
+            return entry[2]
 
 
 def _iterate_codes(
@@ -190,6 +193,8 @@ def _list_senders(topology: Topology, selection: PairFilter, receiver: str) -> l
         senders = topology.list_senders(receiver)
     else:
         senders = [x for x in topology.senders_by_resource[selection.resource] if x != receiver]
+    if not selection.visibility.covers_loop(topology, receiver):
+        senders = [x for x in senders if selection.visibility.covers_loop(topology, x)]
     return senders if selection.loop in (None, receiver) else [x for x in senders if x == selection.loop]
 
 

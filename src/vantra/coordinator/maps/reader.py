@@ -42,6 +42,7 @@ from vantra.coordinator.maps.pairs import (
 from vantra.coordinator.maps.snapshots import STATES_PER_READ, MapSnapshot, MapSnapshots
 from vantra.coordinator.maps.suspects import find_suspects
 from vantra.coordinator.tasks import RunBlocking
+from vantra.fleet.visibility import UNRESTRICTED, Visibility
 from vantra.planning.sweeps.scope import is_candidate_pair
 from vantra.protocol import views
 from vantra.protocol.reasons import REASON_DESCRIPTIONS
@@ -57,7 +58,8 @@ class MapReader:
     """Reads are linearizable, and each result is of one revision. `sweep_id` None selects the live map.
 
     Raises `ValueError` for invalid input, `LookupError` for an unknown id, and `CompactedError` for a
-    cursor whose snapshot is no longer retained.
+    cursor whose snapshot is no longer retained. A list omits what `visibility` does not cover in the fleet of
+    its map, and a read of one such item raises `AccessDeniedError`.
     """
 
     def __init__(
@@ -94,9 +96,12 @@ class MapReader:
         )
         return ResultPage(_describe_couplings(snapshot, page.items), count, page.revision, page.next_cursor)
 
-    async def get_loop_couplings(self, loop_id: str, *, sweep_id: int | None = None) -> views.LoopCouplings:
+    async def get_loop_couplings(
+        self, loop_id: str, *, sweep_id: int | None = None, visibility: Visibility = UNRESTRICTED
+    ) -> views.LoopCouplings:
         snapshot = await self._snapshots.open_couplings(sweep_id)
         loop_id = resolve_name("loop", loop_id, snapshot.fleet.topology.loops)
+        visibility.require_loop(snapshot.fleet.topology, loop_id)
         items = _describe_couplings(
             snapshot, _rank_neighborhood(snapshot, views.CouplingFilter(loop=loop_id))
         )
@@ -104,10 +109,13 @@ class MapReader:
         outgoing = [item for item in items if item.sender == loop_id]
         return views.LoopCouplings(loop_id, incoming, outgoing, snapshot.revision)
 
-    async def get_loop_pairs(self, loop_id: str, *, sweep_id: int | None = None) -> views.LoopPairs:
+    async def get_loop_pairs(
+        self, loop_id: str, *, sweep_id: int | None = None, visibility: Visibility = UNRESTRICTED
+    ) -> views.LoopPairs:
         snapshot = await self._snapshots.open_map(sweep_id)
         topology = snapshot.fleet.topology
         loop_id = resolve_name("loop", loop_id, topology.loops)
+        visibility.require_loop(topology, loop_id)
         loop, receivers = topology.loops[loop_id], topology.list_receivers(loop_id)
         codes = {receiver: row async for receiver, row in snapshot.iterate_pair_codes([loop_id, *receivers])}
         incoming = [
@@ -121,10 +129,18 @@ class MapReader:
             snapshot.revision,
         )
 
-    async def get_pair(self, sender: str, receiver: str, *, sweep_id: int | None = None) -> views.PairView:
+    async def get_pair(
+        self,
+        sender: str,
+        receiver: str,
+        *,
+        sweep_id: int | None = None,
+        visibility: Visibility = UNRESTRICTED,
+    ) -> views.PairView:
         snapshot = await self._snapshots.open_map(sweep_id, receiver=receiver)
         topology, revision = snapshot.fleet.topology, snapshot.revision
         sender, receiver = (resolve_name("loop", text, topology.loops) for text in (sender, receiver))
+        visibility.require_pair(topology, sender, receiver)
         if sender == receiver:
             raise ValueError(f"sender and receiver are both {sender!r}: they must differ")
         if snapshot.archived_codes is not None and receiver not in snapshot.archived_codes:
@@ -161,12 +177,13 @@ class MapReader:
         )
 
     async def get_resource_matrix(
-        self, resource_id: str, *, sweep_id: int | None = None
+        self, resource_id: str, *, sweep_id: int | None = None, visibility: Visibility = UNRESTRICTED
     ) -> views.ResourceMatrix:
         renewed_at = await self._load_renewal_time(sweep_id)
         snapshot = await self._snapshots.open_map(sweep_id)
         resource_id = resolve_name("resource", resource_id, snapshot.fleet.topology.senders_by_resource)
-        return await build_resource_matrix(snapshot, resource_id, renewed_at)
+        visibility.require_resource(snapshot.fleet.topology, resource_id)
+        return await build_resource_matrix(snapshot, resource_id, renewed_at, visibility)
 
     async def _load_renewal_time(self, sweep_id: int | None) -> float:
         """Call it before the map is opened, which then has all results of these sweeps."""
@@ -183,11 +200,14 @@ class MapReader:
         sweep_id: int | None = None,
         cursor: str | None = None,
         limit: int = DEFAULT_PAGE_SIZE,
+        visibility: Visibility = UNRESTRICTED,
     ) -> ResultPage[views.PairSummary]:
         """Return the candidate pairs that match a `PairFilter`, by receiver and sender."""
         start = await self._parse_cursor(cursor, limit)
         snapshot = await self._snapshots.open_map(sweep_id, start.revision)
-        selection = resolve_filter(snapshot.fleet, views.PairFilter(status, reason, loop, resource))
+        selection = resolve_filter(
+            snapshot.fleet, views.PairFilter(status, reason, loop, resource, visibility)
+        )
         items, count = await find_pairs(snapshot, selection, start.after, limit + 1), None
         if status is PairStatus.UNDECIDED and is_count_cheap(snapshot.fleet.topology, selection):
             count = (await count_pairs(snapshot, selection)).pair_count
@@ -200,11 +220,12 @@ class MapReader:
         resource: str | None = None,
         cursor: str | None = None,
         limit: int = DEFAULT_PAGE_SIZE,
+        visibility: Visibility = UNRESTRICTED,
     ) -> ResultPage[views.EstimateView]:
         """Return the open and undecided pairs of the live map that look coupled, by receiver and sender."""
         start = await self._parse_cursor(cursor, limit)
         snapshot = await self._snapshots.open_map(None, start.revision)
-        selection = resolve_filter(snapshot.fleet, views.PairFilter(loop=loop, resource=resource))
+        selection = resolve_filter(snapshot.fleet, views.PairFilter(None, None, loop, resource, visibility))
         items, end = await find_suspects(snapshot, selection, start.after, limit + 1)
         if end and len(items) <= limit:
             return ResultPage(items, None, snapshot.revision, encode_cursor(start, snapshot.revision, end))
@@ -212,14 +233,19 @@ class MapReader:
         return build_page(items, start, limit, count, snapshot.revision, _get_pair_position)
 
     async def get_coverage(
-        self, *, loop: str | None = None, resource: str | None = None, sweep_id: int | None = None
+        self,
+        *,
+        loop: str | None = None,
+        resource: str | None = None,
+        sweep_id: int | None = None,
+        visibility: Visibility = UNRESTRICTED,
     ) -> views.MapCoverage:
         """Count pairs by status. During a sweep, the count of a large map may be of an earlier revision."""
         # Read first, so that the snapshot has every save of a sweep that is finished.
         last_sweep = await self._snapshots.load_last_sweep()
         renewed_at = await self._load_renewal_time(sweep_id)
         snapshot = await self._snapshots.open_map(sweep_id)
-        selection = resolve_filter(snapshot.fleet, views.PairFilter(loop=loop, resource=resource))
+        selection = resolve_filter(snapshot.fleet, views.PairFilter(None, None, loop, resource, visibility))
         if is_count_cheap(snapshot.fleet.topology, selection):
             return await count_pairs(snapshot, selection, renewed_at)
         # An archive lacks most clearances, and so cannot tell which of them are outdated.
@@ -229,16 +255,21 @@ class MapReader:
         return await self._coverage_cache.get_coverage(snapshot, selection, last_sweep, renewed_at)
 
     async def list_verdicts(
-        self, *, cursor: str | None = None, limit: int = DEFAULT_PAGE_SIZE
+        self,
+        *,
+        cursor: str | None = None,
+        limit: int = DEFAULT_PAGE_SIZE,
+        visibility: Visibility = UNRESTRICTED,
     ) -> ResultPage[views.VerdictRow]:
         """Return the live map's verdicts by receiver and sender."""
         start = await self._parse_cursor(cursor, limit)
         snapshot = await self._snapshots.open_map(None, start.revision)
-        after, receivers = start.after or (0.0, "", ""), list(snapshot.fleet.topology.loops)
+        after, topology = start.after or (0.0, "", ""), snapshot.fleet.topology
+        receivers = visibility.list_receivers(topology)
         index, batch_size, items = bisect_left(receivers, after[1]), 4, list[views.VerdictRow]()
         while len(items) <= limit and (batch := receivers[index : index + batch_size]):
             for state in await snapshot.receivers.load_map_states(batch, revision=snapshot.revision):
-                verdicts = sorted(state.verdicts, key=_get_pair_position)
+                verdicts = sorted(visibility.select_pairs(topology, state.verdicts), key=_get_pair_position)
                 items += snapshot.fleet.record.build_rows(
                     (x for x in verdicts if _get_pair_position(x) > after), snapshot.fleet.topology.loops
                 )
@@ -255,11 +286,11 @@ class MapReader:
                 yield batch
 
     async def export_couplings(
-        self, *, sweep_id: int | None = None
+        self, *, sweep_id: int | None = None, visibility: Visibility = UNRESTRICTED
     ) -> tuple[list[views.LoopSummary], AsyncIterator[list[views.VerdictView]]]:
         """Return one revision's loops, and batches of its ranked couplings that need no read of the store."""
         snapshot = await self._snapshots.open_couplings(sweep_id)
-        ranking = await self._load_ranking(snapshot, views.CouplingFilter())
+        ranking = await self._load_ranking(snapshot, views.CouplingFilter(visibility=visibility))
         view = snapshot.view_couplings()
         keys, rows = list(view.iterate_ranking(ranking, None)[0]), view.copy_rows()
 
@@ -270,7 +301,7 @@ class MapReader:
                     for _, sender, receiver in keys[start : start + COUPLINGS_PER_BATCH]
                 ]
 
-        return (await self._load_directory(snapshot)).loops, iterate_batches()
+        return (await self._load_directory(snapshot)).list_loops(visibility), iterate_batches()
 
     async def list_changes(
         self,
@@ -280,6 +311,7 @@ class MapReader:
         kind: views.ChangeKind | None = None,
         cursor: str | None = None,
         limit: int = DEFAULT_PAGE_SIZE,
+        visibility: Visibility = UNRESTRICTED,
     ) -> views.ChangePage:
         """Return what differs from the map of sweep `since`, the largest relative effect first.
 
@@ -302,29 +334,49 @@ class MapReader:
         if self._last_comparison.cache_key != (before.cache_key, after.cache_key):
             self._last_comparison = await compare_maps(before, after, self._run_blocking)
         changes = self._last_comparison.changes_by_kind
+        if visibility.is_restricted:
+            changes = {
+                name: selected
+                for name, entries in changes.items()
+                if (
+                    selected := [
+                        x for x in entries if visibility.covers_pair(after.fleet.topology, *x.key[1:])
+                    ]
+                )
+            }
         page = slice_page(changes.get(kind, []), start, limit, after.revision, attrgetter("key"))
         kind_counts = {name: len(entries) for name, entries in changes.items() if name}
         items = [describe_change(before.fleet, after.fleet, change) for change in page.items]
         return views.ChangePage(items, page.total_count, page.revision, page.next_cursor, since, kind_counts)
 
     async def list_loops(
-        self, *, cursor: str | None = None, limit: int = DEFAULT_PAGE_SIZE
+        self,
+        *,
+        cursor: str | None = None,
+        limit: int = DEFAULT_PAGE_SIZE,
+        visibility: Visibility = UNRESTRICTED,
     ) -> ResultPage[views.LoopSummary]:
         start = await self._parse_cursor(cursor, limit)
         directory, revision = await self._open_directory(start.revision)
-        return slice_page(directory.loops, start, limit, revision, _get_id_position)
+        return slice_page(directory.list_loops(visibility), start, limit, revision, _get_id_position)
 
     async def list_resources(
-        self, *, cursor: str | None = None, limit: int = DEFAULT_PAGE_SIZE
+        self,
+        *,
+        cursor: str | None = None,
+        limit: int = DEFAULT_PAGE_SIZE,
+        visibility: Visibility = UNRESTRICTED,
     ) -> ResultPage[views.ResourceSummary]:
         start = await self._parse_cursor(cursor, limit)
         directory, revision = await self._open_directory(start.revision)
-        return slice_page(directory.resources, start, limit, revision, _get_id_position)
+        return slice_page(directory.list_resources(visibility), start, limit, revision, _get_id_position)
 
-    async def search_fleet(self, query: str, *, limit: int = DEFAULT_PAGE_SIZE) -> views.SearchResults:
+    async def search_fleet(
+        self, query: str, *, limit: int = DEFAULT_PAGE_SIZE, visibility: Visibility = UNRESTRICTED
+    ) -> views.SearchResults:
         check_limit(limit)
         directory, _ = await self._open_directory(0)
-        return directory.search_entries(query, limit)
+        return directory.search_entries(query, limit, visibility)
 
     async def _parse_cursor(self, cursor: str | None, limit: int) -> Cursor:
         return parse_cursor(cursor, limit, await self._snapshots.epochs.load_id())

@@ -41,6 +41,7 @@ async def find_suspects(
                 if estimate.is_suspect
                 and (state.receiver, sender) > (first_receiver, after_sender)
                 and selection.loop in (None, sender, state.receiver)
+                and selection.visibility.covers_pair(topology, sender, state.receiver)
                 and is_candidate_pair(topology, sender, state.receiver)
             )
             suspects += (x for x in estimates if x and selection.resource in (None, *x.resources))

@@ -172,6 +172,7 @@ def build_rank_function(topology: Topology, selection: CouplingFilter) -> RankFu
             and selection.receiver in (None, receiver)
             and selection.loop in (None, sender, receiver)
             and (selection.owner is None or selection.owner in (loops[sender].owner, loops[receiver].owner))
+            and selection.visibility.covers_pair(topology, sender, receiver)
         ):
             return None
         effects = select_effects(topology, verdict, resource=selection.resource, harmful=selection.harmful)

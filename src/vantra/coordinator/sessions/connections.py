@@ -216,6 +216,8 @@ class Connections:
     def _refuse_unknown_loop(self, session: Session) -> None:
         connection, now = self._connections[session], asyncio.get_running_loop().time()
         reason = f"loop={session.hello.loop!r} is not in the fleet"
+        if not session.welcome:
+            self._services.faults.record_unregistered_loop(session.hello.loop)
         full_at = max(self._bucket_full_at, now) + 1 / REJECTIONS_PER_SECOND
         if session.welcome or session.hello.is_watchdog:
             connection.reject(reason)

@@ -11,11 +11,20 @@ from vantra.protocol.verdicts import ReceiverState, Verdict
 
 
 def find_successors(topology: Topology, patch: FleetPatch) -> dict[str, str]:
-    """Return, for the loops that `patch` removes, the loop that replaces each. Of several, the last id."""
+    """Return, for the loops that `patch` removes, the loop that replaces each. Of several, the last id.
+
+    An id can be used again, so a loop replaces one of another owner only if `patch` has both.
+    """
     if not (removed_ids := {x for x, loop in patch.loops.items() if loop is None}):
         return {}
     loops = update_entries(topology.loops, patch.loops).values()
-    return dict(sorted((x.replaces, x.id) for x in loops if x.replaces and x.replaces in removed_ids))
+    owners = {x: topology.loops[x].owner for x in removed_ids if x in topology.loops}
+    successors = (
+        (x.replaces, x.id)
+        for x in loops
+        if x.replaces in removed_ids and (x.id in patch.loops or owners.get(x.replaces) == x.owner)
+    )
+    return dict(sorted(successors))
 
 
 def inherit_couplings(

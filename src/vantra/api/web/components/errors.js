@@ -73,6 +73,13 @@ export function createOutageNotice(error) {
 
 export async function renderErrorPage(error) {
   if (error.isOutage) return [createPageHeading("The map is unavailable"), createOutageNotice(error)];
+  if (error.status === 403) {
+    return [
+      createPageHeading("Not available to this owner"),
+      createNotice("neutral", `${capitalizeText(error.message)}.`),
+      createElement("p", {}, createLink("couplings", {}, "See the couplings of your loops")),
+    ];
+  }
   if (error.isInvalidInput) {
     const startLink = createLink("couplings", { sweep: null }, "current map");
     return [

@@ -78,7 +78,7 @@ function createSearchForm() {
 export function mountHeader() {
   const header = document.getElementById("header");
   const sweepLink = createElement("a.badge.neutral", { href: OPERATIONS_URL }, "Status unknown");
-  const { subject, role } = session.identity;
+  const { subject, role, owner } = session.identity;
   setChildren(
     header,
     createElement(
@@ -89,6 +89,7 @@ export function mountHeader() {
     ),
     navigation,
     createSearchForm(),
+    owner && createElement("span.badge.neutral", { title: "Only the pairs of these loops are shown" }, `Loops of ${owner}`),
     sweepLink,
     createStopButton("Emergency stop", []),
     createButton("Sign out", endSession, { title: `Signed in as ${subject} (${role})` }),

@@ -21,6 +21,7 @@ const CELL_TYPES = {
   F: { className: "cell-undecided", symbol: "*", label: "Uncoupled before a fleet change" },
   O: { className: "cell-open", symbol: "○", label: "Open" },
   N: { className: "cell-unmeasured", symbol: "·", label: "Not measured" },
+  P: { className: "cell-none", symbol: "×", label: "Between loops of other owners" },
   [NOT_A_PAIR]: { className: "cell-none", symbol: "", label: "Not a pair" },
 };
 const KEY_OFFSETS = {
@@ -119,7 +120,7 @@ class MatrixView {
 
   openPair(element) {
     const pair = this.findPair(element);
-    if (pair && pair.code !== NOT_A_PAIR)
+    if (pair && pair.code !== NOT_A_PAIR && pair.code !== "P")
       openPage("pair", { sender: pair.sender, receiver: pair.receiver, resource: this.matrix.resource });
   }
 

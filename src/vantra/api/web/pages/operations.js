@@ -287,8 +287,25 @@ async function loadHeldLoops(time) {
   ];
 }
 
+async function loadProposalsCard() {
+  const rows = (await getJson("fleet/proposals")).map(({ id, owner, actor, created_at: createdAt, reasons }) => [
+    id,
+    owner,
+    `${actor}, ${formatTime(createdAt)}`,
+    reasons.join("; "),
+  ]);
+  return (
+    rows.length > 0 &&
+    createCard(
+      "Fleet changes that wait for approval",
+      createTable(["Proposal", "Owner", "Requested by", "Reasons"], rows),
+      createElement("p.muted", {}, "An operator reviews and applies one with “vantra fleet approve PROPOSAL”."),
+    )
+  );
+}
+
 export function renderOperationsPage(_parameters, signal) {
-  const [summary, heldLoops, voids, quarantineList] = Array.from({ length: 4 }, () =>
+  const [summary, heldLoops, voids, quarantineList, proposals] = Array.from({ length: 5 }, () =>
     createElement("div.stack"),
   );
   watchLiveStatus(async ({ status, stops, quarantines, error }) => {
@@ -302,10 +319,16 @@ export function renderOperationsPage(_parameters, signal) {
         : createEmptyMessage("Unknown."),
     );
   }, signal);
+  // The header already reports an outage.
+  loadProposalsCard().then(
+    (card) => patchChildren(proposals, card),
+    (error) => error.isOutage || patchChildren(proposals, createErrorMessage(error)),
+  );
   return [
     createPageHeading("Operations", "Updated every 2 seconds. Costs and voids cover finished rounds."),
     summary,
     quarantineList,
+    proposals,
     createElement("div.columns", {}, createCard("Held loops", heldLoops), voids),
   ];
 }
