@@ -248,7 +248,8 @@ async def test_registered_tuner_connects_after_the_approval(server, run_command,
     credential = await register_loop(server, build_own_loop("new", "feed"))
     assert await connect_agent(server, "new", credential) is Rejected
     await wait_until(lambda: server.operator.get("/v1/loops/unregistered"))
-    assert "new" in (await run_command("fleet", "loops")).lower().partition("without a fleet entry")[2].split()
+    output = await run_command("fleet", "loops")
+    assert "new" in output.lower().partition("without a fleet entry")[2].split()
     [proposal] = json.loads(await run_command("fleet", "proposals", "--json"))
     assert proposal["id"] in await run_command("status")
     await run_command("fleet", "approve", proposal["id"], expected_code=1, VANTRA_CREDENTIAL=TEAM_CREDENTIAL)
