@@ -173,7 +173,7 @@ async def run_benchmark(arguments, directory):
             random.Random(),
             get_unix_time=time.time,
             run_blocking=asyncio.to_thread,
-            analysis_process=None if arguments.thread else AnalysisProcess(),
+            analysis_processes=[] if arguments.thread else [AnalysisProcess()],
             item_store=ItemStore(directory / "items.sqlite"),
         )
         task = asyncio.create_task(node.run())

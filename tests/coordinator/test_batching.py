@@ -5,6 +5,8 @@ import signal
 import pytest
 from msgspec.structs import replace
 
+from vantra.coordinator.analysis.hold_inputs import encode_inputs
+from vantra.coordinator.analysis.packed_observation import pack_observation
 from vantra.coordinator.analysis.process import AnalysisProcess, Priority
 from vantra.coordinator.analysis.trial_logs import EncodedTrialLogs, encode_trial_log
 from vantra.detection.analysis import analyze_hold
@@ -62,6 +64,13 @@ async def test_batch_over_the_size_limit_is_split(store):
     assert all(await create_keys(store, "abcd", bytes(600_000)))
 
 
+async def test_concurrent_store_halves_a_batch_over_the_size_limit():
+    store = BatchingStore(MemoryStore(), concurrency=2)
+    task = asyncio.create_task(store.run())
+    assert len(set(await create_keys(store, "abcd", bytes(600_000)))) == 2
+    task.cancel()
+
+
 def encode_trial_logs(context, topology):
     logs = {x: encode_trial_log(log, topology.loops[x], 0.0) for x, log in context.trial_logs.items()}
     return replace(context, trial_logs=EncodedTrialLogs({x: log for x, log in logs.items() if log}))
@@ -75,7 +84,10 @@ async def test_analysis_process_matches_the_detector_and_is_replaced_after_a_cra
             results = [
                 (x, encode_trial_logs(context, sweep.topology)) for x, context in sweep.execute_round(plan)
             ]
-            batch = [(encode_state(sweep.states[x.loop]), x, context) for x, context in results]
+            batch = [
+                (encode_state(sweep.states[x.loop]), encode_inputs(pack_observation(x), context))
+                for x, context in results
+            ]
             if plan.id == 2:
                 analyzer.child.process.kill()
                 assert await analyzer.analyze_holds(batch) == [None] * len(batch)
@@ -112,7 +124,10 @@ async def test_analysis_process_drops_earlier_bounds_in_an_old_unit():
         for plan in iter(sweep.plan_round, None):
             results = sweep.execute_round(plan)
             batch = [
-                (encode_state(sweep.states[x.loop]), x, encode_trial_logs(context, sweep.topology))
+                (
+                    encode_state(sweep.states[x.loop]),
+                    encode_inputs(pack_observation(x), encode_trial_logs(context, sweep.topology)),
+                )
                 for x, context in results
             ]
             for analysis in await analyzer.analyze_holds(batch):

@@ -61,7 +61,7 @@ def test_receiver_is_analyzed_on_the_first_of_its_two_nodes_and_garbage_is_delet
         assert await list_holders(harness) == {x: set(nodes[:2]) for x, nodes in rankings.items()}
         states = await load_states(harness)
         expected = Counter(rankings[x][0] for x, state in states.items() if state.last_round_id > 0)
-        counts = {x.id: x.coordinator.statistics.counters["observations_analyzed"] for x in harness.nodes}
+        counts = {x.id: x.coordinator.statistics.counters["detector_runs"] for x in harness.nodes}
         assert Counter(counts) == expected
         await finish_paused_sweep(harness)
         await asyncio.sleep(HOUR)

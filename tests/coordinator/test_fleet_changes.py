@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.coordinator.sweep_harness import DAY, HOUR, SweepHarness, build_fleet, build_loop
-from vantra.coordinator.analysis import analyzer
+from vantra.coordinator.analysis import detector_service
 from vantra.coordinator.sweeps import receiver_changes
 from vantra.coordinator.sweeps.opening import ReceiverUpdater
 from vantra.coordinator.sweeps.receivers import SweepReceivers
@@ -324,7 +324,7 @@ def test_analysis_awaits_a_slow_reconciliation_without_a_timeout(monkeypatch, ca
         await reconcile_fleet(*arguments)
 
     monkeypatch.setattr(SweepReceivers, "reconcile_fleet", reconcile_after_round)
-    monkeypatch.setattr(analyzer._ANALYZE, "timeout_factor", 1)
+    monkeypatch.setattr(detector_service._RUN_JOBS, "timeout_factor", 1)
 
     @harness.run_script
     async def run_test():
@@ -333,5 +333,5 @@ def test_analysis_awaits_a_slow_reconciliation_without_a_timeout(monkeypatch, ca
         await apply_loops(harness, loops[:-1])
         await harness.finish_sweep(sweep)
         await harness.assert_complete_map()
-        assert "analyze_hold" not in caplog.text
+        assert "run_detector" not in caplog.text
         assert not any(x.coordinator.statistics.counters["observations_discarded"] for x in harness.nodes)

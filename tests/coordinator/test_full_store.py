@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from tests.coordinator.sweep_harness import DAY, HOUR, SweepHarness
-from vantra.coordinator.analysis import analyzer
+from vantra.coordinator.analysis import detector_service
 from vantra.protocol.sweeps import SweepState
 from vantra.protocol.verdicts import UndecidedReason
 from vantra.store.receiver_states import ROOT_PREFIX
@@ -65,14 +65,14 @@ def test_cancellation_on_a_full_store_frees_space_and_closes_every_pair(harness,
 
 
 def test_refused_save_is_repeated_without_its_analysis(harness, monkeypatch):
-    analyzed, analyze_stored_hold = [], analyzer.analyze_stored_hold
+    analyzed, analyze_stored_hold = [], detector_service.analyze_stored_hold
 
     def analyze_and_fill_store(state, observation, context, detector):
         harness.store.is_full |= not analyzed
         analyzed.append((observation.round_id, observation.loop))
         return analyze_stored_hold(state, observation, context, detector)
 
-    monkeypatch.setattr(analyzer, "analyze_stored_hold", analyze_and_fill_store)
+    monkeypatch.setattr(detector_service, "analyze_stored_hold", analyze_and_fill_store)
 
     @harness.run_script
     async def run_test():

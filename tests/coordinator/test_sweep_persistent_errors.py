@@ -6,7 +6,7 @@ import pytest
 
 from tests.coordinator.sweep_harness import HOUR, SweepHarness
 from vantra.agent.resolution import Resolution
-from vantra.coordinator.analysis import analyzer
+from vantra.coordinator.analysis import detector_service
 from vantra.protocol.verdicts import UndecidedReason
 from vantra.store.interface import Put
 from vantra.store.receivers import DEMAND_PREFIX
@@ -28,14 +28,14 @@ def test_reduced_push_below_one_step_leaves_its_pairs_undecided_for_the_guardrai
 
 @pytest.mark.parametrize("failing_loops", ["c", "abc"])
 def test_detector_that_always_fails_is_named_instead_of_the_agent(monkeypatch, failing_loops):
-    analyze_stored_hold = analyzer.analyze_stored_hold
+    analyze_stored_hold = detector_service.analyze_stored_hold
 
     def fail_analysis(state, observation, context, detector):
         if observation.loop in failing_loops:
             raise FloatingPointError
         return analyze_stored_hold(state, observation, context, detector)
 
-    monkeypatch.setattr(analyzer, "analyze_stored_hold", fail_analysis)
+    monkeypatch.setattr(detector_service, "analyze_stored_hold", fail_analysis)
     harness = SweepHarness()
 
     async def run_test():

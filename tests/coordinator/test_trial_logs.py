@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from tests.coordinator.scripted_cluster import run_on_cluster
 from tests.coordinator.test_observations import build_observation, start_receiver
-from vantra.coordinator.analysis import analyzer
+from vantra.coordinator.analysis import detector_service
 from vantra.coordinator.analysis.trial_logs import MAX_LOG_VALUE_COUNT, TRIAL_LOG_PREFIX
 from vantra.protocol.messages import Assignment, ObservationProcessed, ReportTrials, SubmitObservation
 from vantra.protocol.records import TrialLog
@@ -18,13 +18,13 @@ from vantra.store.rounds import get_header_key, get_plan_key
 
 @pytest.fixture
 def analyzed_logs(monkeypatch):
-    logs, analyze = {}, analyzer.analyze_stored_hold
+    logs, analyze = {}, detector_service.analyze_stored_hold
 
     def record_logs(state, observation, context, detector):
         logs.update(context.trial_logs)
         return analyze(state, observation, context, detector)
 
-    monkeypatch.setattr(analyzer, "analyze_stored_hold", record_logs)
+    monkeypatch.setattr(detector_service, "analyze_stored_hold", record_logs)
     return logs
 
 

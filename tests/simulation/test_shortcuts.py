@@ -4,19 +4,15 @@ import math
 import random
 
 import pytest
-from msgspec.structs import replace
 
 from vantra.agent.context import CallKind, Context
 from vantra.agent.limits import LoopConfiguration, OwnerLimits
 from vantra.agent.trial_history import TrialHistory
-from vantra.coordinator.analysis.child import AnalysisChild, analyze_stored_hold, build_inputs
-from vantra.experiment.round_index import RoundIndex
+from vantra.coordinator.analysis.child import analyze_stored_hold
+from vantra.coordinator.analysis.hold_inputs import decode_inputs, encode_inputs
+from vantra.coordinator.analysis.packed_observation import pack_observation
 from vantra.fleet.model import Channel, Loop, Parameter, Settings
-from vantra.planning.rounds.request import LoopConstraint
-from vantra.planning.sweeps.borders import restrict_constraints
-from vantra.simulation.generator import GeneratorOptions, generate_scenario
 from vantra.simulation.ideal_sweep import IdealSweep
-from vantra.simulation.scenario import Scenario
 from vantra.simulation.signal_kinds import SIGNAL_KINDS, build_uniform_scenario
 from vantra.simulation.virtual.agent import LazyTrialHistory
 from vantra.simulation.virtual.analysis_pool import AnalysisPool
@@ -29,17 +25,9 @@ def build_sweep():
 
 
 def execute_round(sweep):
-    """Return the arguments of the round's analyses. Each has its own copy of the round's index."""
-    plan = sweep.plan_round()
-    results = sweep.execute_round(plan)
-    batch = [
-        (
-            encode_state(sweep.states[x.loop]),
-            x,
-            build_inputs(x, y).build_context(RoundIndex(sweep.topology, plan)),
-        )
-        for x, y in results
-    ]
+    """Return the arguments of the round's analyses."""
+    results = sweep.execute_round(sweep.plan_round())
+    batch = [(encode_state(sweep.states[x.loop]), encode_inputs(pack_observation(x), y)) for x, y in results]
     sweep.analyze_holds(results)
     return batch
 
@@ -49,7 +37,7 @@ def test_pool_matches_the_detector_for_interleaved_rounds(child_count):
     sweep = build_sweep()
     batch = execute_round(sweep) + execute_round(sweep)
     random.Random(0).shuffle(batch)
-    expected = [analyze_stored_hold(*arguments) for arguments in batch]
+    expected = [analyze_stored_hold(state, *decode_inputs(inputs)) for state, inputs in batch]
     assert len(expected) > 5 and all(analysis.write for analysis in expected)
     pool = AnalysisPool(child_count)
     try:
@@ -57,24 +45,6 @@ def test_pool_matches_the_detector_for_interleaved_rounds(child_count):
         assert [pool.wait_for_result(job) for job in reversed(jobs)] == expected[::-1]
     finally:
         pool.close()
-
-
-def test_child_needs_only_the_part_of_the_fleet_that_its_round_holds(monkeypatch):
-    monkeypatch.setattr("vantra.coordinator.analysis.child.LARGE_LOOP_COUNT", 0)
-    scenario = generate_scenario(GeneratorOptions(40, 1, resource_multiplier=8))
-    loops = tuple(replace(loop, fenced_actuator=False) for loop in scenario.fleet.loops)
-    sweep = IdealSweep(Scenario(replace(scenario.fleet, loops=loops), scenario.plant), 0)
-    free_loops = {loops[0].id, *sweep.topology.list_senders(loops[0].id)}
-    sweep.constraints = restrict_constraints(
-        dict.fromkeys(sweep.topology.loops, LoopConstraint()), free_loops
-    )
-    batch, child = execute_round(sweep), AnalysisChild(None, may_fork=True)
-    try:
-        assert len(child._select_topology(batch[0][2].round_index).loops) < len(loops)
-        child.send_batch(batch)
-        assert child.receive_results() == [analyze_stored_hold(*arguments) for arguments in batch]
-    finally:
-        child.close()
 
 
 def test_exit_of_a_child_ends_the_simulation():

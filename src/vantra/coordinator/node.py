@@ -2,13 +2,14 @@
 
 import asyncio
 import random
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from urllib.parse import quote
 
 from vantra.clock import Clock
 from vantra.coordinator.analysis.analyzer import Analyzer
 from vantra.coordinator.analysis.child import Detector
+from vantra.coordinator.analysis.detector_service import DetectorService
 from vantra.coordinator.analysis.observations import ObservationRouter
 from vantra.coordinator.analysis.outcomes import Outcomes
 from vantra.coordinator.analysis.process import AnalysisProcess
@@ -84,7 +85,7 @@ class Coordinator:
         run_blocking: RunBlocking = run_inline,
         stop_storage: StopStorage | None = None,
         clock_domain: str = "",
-        analysis_process: AnalysisProcess | None = None,
+        analysis_processes: Sequence[AnalysisProcess] = (),
         role: CoordinatorRole = CoordinatorRole.COMBINED,
         wall_clock_vote: WallClockVote | None = None,
         peer_transport: PeerTransport | None = None,
@@ -208,6 +209,16 @@ class Coordinator:
             self.statistics,
             timing,
         )
+        detectors = DetectorService(
+            self.receivers,
+            peers,
+            self.faults,
+            self.statistics,
+            run_blocking,
+            timing,
+            analysis_processes,
+            detector,
+        )
         self._observations = ObservationRouter(
             store,
             self.rounds,
@@ -220,19 +231,7 @@ class Coordinator:
             self.statistics,
             timing,
             self._replicas,
-            Analyzer(
-                store,
-                self._replicas,
-                peers,
-                self.rounds,
-                self.election,
-                self.faults,
-                self.statistics,
-                run_blocking,
-                timing,
-                None if role is CoordinatorRole.PLANNER else analysis_process,
-                detector,
-            ),
+            Analyzer(store, self.fleets, detectors, self.statistics, timing),
         )
         self._maintenance = Maintenance(store, plans, self.leases, self.quarantines, service_clock)
         self._rng = rng

@@ -136,7 +136,8 @@ def compute_layout_checksum(senders: Iterable[str], channel_ids: Iterable[str]) 
 
 def compute_held_limit(topology: Topology) -> int:
     """Return how many loops `max_held_fraction` allows to hold at once."""
-    return math.floor(topology.settings.max_held_fraction * len(topology.loops) + 1e-9)
+    loop_count = len(topology.loops) + topology.omitted_loop_count
+    return math.floor(topology.settings.max_held_fraction * loop_count + 1e-9)
 
 
 def compute_reference_cells(width_cells: Any, period_cells: Any) -> Any:

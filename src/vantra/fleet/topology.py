@@ -58,8 +58,13 @@ class Topology:
         fleet: Fleet,
         unit_changes: Mapping[str, Sequence[UnitChange]] | None = None,
         probe_changes: Mapping[str, Sequence[ProbeChange]] | None = None,
+        omitted_loop_count: int = 0,
     ) -> None:
-        """The changes are those of earlier fleet versions, by loop id and the oldest first."""
+        """The changes are those of earlier fleet versions, by loop id and the oldest first.
+
+        If `fleet` is a part of the whole fleet, that has `omitted_loop_count` more loops.
+        """
+        self.omitted_loop_count = omitted_loop_count
         self.unit_changes = unit_changes or {}
         self.probe_changes = probe_changes or {}
         self._lineage: tuple[_Step, ...] = (_Step(()),)  # The last is this topology's own.
@@ -152,11 +157,11 @@ class Topology:
         resources = tuple(
             Resource(x, self.resource_kinds[x]) for x in sorted({r for loop in loops for r in loop.resources})
         )
-        fraction = self.settings.max_held_fraction * len(self.loops) / len(loops)
         return Topology(
-            Fleet(resources, loops, replace(self.settings, max_held_fraction=fraction, exclusion_groups=())),
+            Fleet(resources, loops, replace(self.settings, exclusion_groups=())),
             {x.id: self.unit_changes[x.id] for x in loops if x.id in self.unit_changes},
             {x.id: self.probe_changes[x.id] for x in loops if x.id in self.probe_changes},
+            self.omitted_loop_count + len(self.loops) - len(loops),
         )
 
     def find_old_units(self, loop_id: str, time: float) -> dict[str, str]:

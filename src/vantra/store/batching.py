@@ -139,9 +139,10 @@ class BatchingStore:
             return [await self._store.commit(*transactions[0])]
         if (merged := _merge_transactions(transactions)) and (revision := await self._store.commit(*merged)):
             return [revision] * len(transactions)
-        if self._concurrency > 1:  # Bisection would take up to two round trips per transaction.
+        first, second = transactions[: len(transactions) // 2], transactions[len(transactions) // 2 :]
+        if self._concurrency == 1:
+            return await self._commit_batch(first) + await self._commit_batch(second)
+        if merged:  # A compare is false. Bisection would take up to two round trips per transaction.
             return await asyncio.gather(*(self._store.commit(*transaction) for transaction in transactions))
-        middle = len(transactions) // 2
-        return await self._commit_batch(transactions[:middle]) + await self._commit_batch(
-            transactions[middle:]
-        )
+        halves = await asyncio.gather(self._commit_batch(first), self._commit_batch(second))
+        return [*halves[0], *halves[1]]

@@ -219,13 +219,24 @@ class ReceiverRepository:
 
     async def load_encoded_receivers(self, receiver_ids: Sequence[str]) -> list[EncodedReceiver | None]:
         """A concurrent save may delete the evidence first. A save from the result then fails its compare."""
-        keys = [key for name in receiver_ids for key in (*_list_map_keys(name), get_root_key(name))]
-        entries = await self._reader.read_groups([keys])
-        bases = await asyncio.gather(*(self._load_base(entries.get(get_root_key(x))) for x in receiver_ids))
-        return [
-            await self._resolve_receiver(entry, base) if (entry := _build_map_entry(entries, name)) else None
-            for name, base in zip(receiver_ids, bases, strict=True)
-        ]
+        entries = await self._reader.read_groups([[key for x in receiver_ids for key in _list_state_keys(x)]])
+        return await asyncio.gather(*(self._resolve_entries(entries, x) for x in receiver_ids))
+
+    async def load_receiver_and_key(
+        self, receiver_id: str, key: str
+    ) -> tuple[EncodedReceiver | None, Entry | None]:
+        """Like `load_encoded_receivers`, and also return the entry of `key` at the same revision."""
+        entries = await self._reader.read_groups([[*_list_state_keys(receiver_id), key]])
+        return await self._resolve_entries(entries, receiver_id), entries.get(key)
+
+    async def load_base(self, receiver_id: str, base: SaveBase) -> SaveBase:
+        """Return `base` with its bundle, unless that is lost."""
+        name = BundleName(get_root_key(receiver_id), base.root)
+        return (
+            replace(base, bundle=await self._bundles.load_bundle(name))
+            if self._bundles and base.root
+            else base
+        )
 
     async def load_map_entries(self, receiver_ids: Sequence[str], *, revision: int = 0) -> list[MapEntry]:
         """Return the entries that exist."""
@@ -327,7 +338,11 @@ class ReceiverRepository:
                 await self.store.commit([Compare(key, revision)], batch)
         return revision
 
-    async def _resolve_receiver(self, entry: MapEntry, base: SaveBase) -> EncodedReceiver:
+    async def _resolve_entries(self, entries: dict[str, Entry], receiver_id: str) -> EncodedReceiver | None:
+        if (entry := _build_map_entry(entries, receiver_id)) is None:
+            return None
+        root = entries.get(get_root_key(receiver_id))
+        base = await self.load_base(receiver_id, SaveBase(root.revision, root.value)) if root else SaveBase()
         revision = entry.record.revision
         if record := await self._resolve_record(entry):
             state = EncodedState(record, base.bundle, entry.verdict_parts)
@@ -401,13 +416,6 @@ class ReceiverRepository:
         )
         return replace(state, version=max(version, state.version))
 
-    async def _load_base(self, root: Entry | None) -> SaveBase:
-        if root is None:
-            return SaveBase()
-        name = BundleName(root.key, root.value)
-        bundle = await self._bundles.load_bundle(name) if self._bundles and root.value else None
-        return SaveBase(root.revision, root.value, bundle)
-
 
 def list_key_groups(receiver: str) -> list[KeyGroup]:
     """Return the keys of `receiver` that paged reads request."""
@@ -420,6 +428,10 @@ def list_part_keys(receiver: str) -> list[str]:
 
 def _list_map_keys(receiver: str) -> list[str]:
     return [RECEIVER_PREFIX + receiver, *list_part_keys(receiver)]
+
+
+def _list_state_keys(receiver: str) -> list[str]:
+    return [*_list_map_keys(receiver), get_root_key(receiver)]
 
 
 def _build_map_entry(entries: dict[str, Entry], receiver: str) -> MapEntry | None:

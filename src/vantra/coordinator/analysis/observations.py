@@ -7,7 +7,6 @@ from functools import partial
 from msgspec.structs import replace
 
 from vantra.coordinator.analysis.analyzer import Analyzer
-from vantra.coordinator.analysis.child import build_inputs
 from vantra.coordinator.analysis.hold_context import HoldContextReader
 from vantra.coordinator.analysis.outcomes import HoldReport
 from vantra.coordinator.analysis.pacing import AnalysisPacer
@@ -39,8 +38,10 @@ from vantra.store.leases import parse_round_id
 
 # Progress messages wait for up to this event-loop time, so that their store requests are merged.
 PROGRESS_INTERVAL_SECONDS = 0.5
+# In a large fleet, observations and trial logs wait for up to this long, for the same reason.
+REPORT_INTERVAL_SECONDS = 0.25
 # Several times what the nodes analyse for one worker at once, so that each free node finds work for itself.
-MAX_UNPACKED_OBSERVATIONS = 16 * BATCH_SIZE
+MAX_CONCURRENT_ANALYSES = 16 * BATCH_SIZE
 
 
 def _discard_readings(observation: Observation, reason: VoidReason) -> PackedObservation:
@@ -97,8 +98,8 @@ class ObservationRouter:
         self._writer = BatchWriter(store, timing.retry_seconds)
         self._rounds: dict[int, _RoundState] = {}
         self._recording_limit = asyncio.Semaphore(BATCH_SIZE)
-        self._analysis_limit = asyncio.Semaphore(MAX_UNPACKED_OBSERVATIONS)
-        self._progress_timer = BatchTimer()
+        self._analysis_limit = asyncio.Semaphore(MAX_CONCURRENT_ANALYSES)
+        self._progress_timer, self._report_timer = BatchTimer(), BatchTimer()
         feed.add_listener(lambda _: self._drop_finished_rounds())
 
     async def run(self) -> None:
@@ -114,6 +115,7 @@ class ObservationRouter:
             await self._open_round(active_round).reader.publish_progress(loop_id, progress)
 
     async def process_trial_log(self, loop_id: str, incarnation: str, round_id: int, log: TrialLog) -> None:
+        await self._wait_for_batch()
         since = await self._read_sole_writer_time(loop_id, incarnation)
         if active_round := self._feed.rounds.get(round_id):
             planned = active_round.fleet.topology.loops.get(loop_id)
@@ -140,6 +142,7 @@ class ObservationRouter:
         state = self._open_round(active_round)
         header, _ = packed = self._replace_invalid_observation(packed, active_round.index)
         held_seconds = header.end - header.start
+        await self._wait_for_batch()
         since = await self._read_sole_writer_time(loop_id, incarnation)
         if held_seconds and header.start < since:
             header, _ = packed = _discard_readings(header, VoidReason.AGENT_RESTARTED)
@@ -165,8 +168,12 @@ class ObservationRouter:
                 )
         else:
             async with self._analysis_limit:
-                await self._analyzer.analyze_hold(build_inputs(packed.unpack(), context), report)
+                await self._analyzer.analyze_hold(active_round, packed, context, report)
         return ObservationProcessed(round_id)
+
+    async def _wait_for_batch(self) -> None:
+        if len(self._feed.fleets.topology.loops) >= LARGE_LOOP_COUNT:
+            await self._report_timer.wait_for_batch(REPORT_INTERVAL_SECONDS)
 
     async def _read_sole_writer_time(self, loop_id: str, incarnation: str) -> float:
         read_time = partial(self._incarnations.read_sole_writer_time, loop_id, incarnation)

@@ -13,13 +13,14 @@ import psutil
 
 from vantra.coordinator.analysis.child import AnalysisArguments, AnalysisChild, EncodedAnalysis, Priority
 from vantra.coordinator.scale import LARGE_LOOP_COUNT
-from vantra.experiment.round_index import RoundIndex
 from vantra.store.batching import Batcher
 
-__all__ = ["AnalysisProcess", "Priority"]
+__all__ = ["PROCESSES_PER_WORKER", "AnalysisProcess", "Priority", "select_process"]
 
 logger = logging.getLogger(__name__)
 
+# A node has a worker for every two cores by default, so the detector can use every core that is idle.
+PROCESSES_PER_WORKER = 2
 # A child on idle cores is starved if it gets less than this share of a core in one interval of a batch.
 STARVATION_INTERVAL_SECONDS = 2.0
 MIN_CORE_SHARE = 0.05
@@ -32,13 +33,13 @@ class AnalysisProcess:
 
     # In a smaller fleet, bursts are too short to amortize the memory and start-up of the child.
     min_loop_count = LARGE_LOOP_COUNT
-    # A batch is saved in one transaction, and reads wait while that is replicated.
     batch_size = 6
     pipeline_depth = 2
 
     def __init__(self, priority: Priority = Priority.NICE) -> None:
         self.priority = priority
         self.child: AnalysisChild | None = None
+        self.pending_count = 0  # The calls of `analyze_hold` in progress.
         self._batcher = Batcher(self.analyze_holds, self.batch_size)
 
     async def process_batches(self) -> None:
@@ -46,23 +47,19 @@ class AnalysisProcess:
         await self._batcher.run()
 
     async def analyze_hold(self, arguments: AnalysisArguments) -> EncodedAnalysis | None:
-        return await self._batcher.submit_item(arguments)
+        self.pending_count += 1
+        try:
+            return await self._batcher.submit_item(arguments)
+        finally:
+            self.pending_count -= 1
 
     async def analyze_holds(self, batch: Sequence[AnalysisArguments]) -> list[EncodedAnalysis | None]:
         """Return the results of `analyze_stored_hold`, with None for each that the child failed to give."""
-        return await self._send_request(batch, ())
-
-    async def prepare_round(self, index: RoundIndex) -> None:
-        await self._send_request((), [index])
-
-    async def _send_request(
-        self, batch: Sequence[AnalysisArguments], rounds: Sequence[RoundIndex]
-    ) -> list[EncodedAnalysis | None]:
         child = self.child
         try:
             async with asyncio.timeout(BATCH_TIMEOUT_SECONDS):
                 child = self.child = child or AnalysisChild(self.priority)
-                return await self._analyze_batch(child, batch, rounds)
+                return await self._analyze_batch(child, batch)
         except (OSError, EOFError) as error:
             if child is self.child:  # Otherwise a concurrent batch has already failed.
                 logger.warning("The analysis process failed: %r", error)
@@ -75,11 +72,11 @@ class AnalysisProcess:
             await asyncio.to_thread(child.close)
 
     async def _analyze_batch(
-        self, child: AnalysisChild, batch: Sequence[AnalysisArguments], rounds: Sequence[RoundIndex]
+        self, child: AnalysisChild, batch: Sequence[AnalysisArguments]
     ) -> list[EncodedAnalysis | None]:
         """Raise `TimeoutError` if the child is starved. Later children then have `Priority.NICE`."""
         cpu_seconds = _read_cpu_seconds(child)
-        results = asyncio.create_task(child.analyze_batch(batch, rounds))
+        results = asyncio.create_task(child.analyze_batch(batch))
         try:
             while self.priority is Priority.IDLE:
                 started_at = time.monotonic()
@@ -95,6 +92,11 @@ class AnalysisProcess:
             return await results
         finally:
             results.cancel()
+
+
+def select_process(processes: Sequence[AnalysisProcess]) -> AnalysisProcess:
+    """Return the process with the fewest whole batches. The second child starts only behind a full batch."""
+    return min(processes, key=lambda process: process.pending_count // process.batch_size)
 
 
 def _read_cpu_seconds(child: AnalysisChild) -> float:

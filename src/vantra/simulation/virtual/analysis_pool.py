@@ -7,10 +7,7 @@ from collections import deque
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-from msgspec.structs import replace
-
 from vantra.coordinator.analysis.child import AnalysisArguments, AnalysisChild, EncodedAnalysis
-from vantra.experiment.round_index import RoundIndex
 from vantra.simulation.virtual.event_loop import SimulationError
 
 # An analysis takes about three times as long as the main process's work for it, and comes in bursts.
@@ -38,13 +35,9 @@ class AnalysisPool:
         self._batches: dict[int, tuple[AnalysisChild, list[AnalysisJob]]] = {}  # By the child's descriptor.
         self._poller = select.poll()
         self._queue: deque[AnalysisJob] = deque()
-        self._round_index: RoundIndex | None = None
-        self._equal_indexes: set[RoundIndex] = set()
 
     def submit_job(self, arguments: AnalysisArguments) -> AnalysisJob:
-        state, observation, context = arguments
-        context = replace(context, round_index=self._share_index(context.round_index))
-        self._queue.append(job := AnalysisJob((state, observation, context)))
+        self._queue.append(job := AnalysisJob(arguments))
         self._exchange_batches(should_block=False)
         return job
 
@@ -58,16 +51,6 @@ class AnalysisPool:
     def close(self) -> None:
         for child in self._children:
             child.close()
-
-    def _share_index(self, index: RoundIndex) -> RoundIndex:
-        """Return one object for the coordinators' copies of a round, so that a child decodes it once."""
-        shared = self._round_index
-        if shared is None or index not in self._equal_indexes:
-            if shared is None or (shared.plan, shared.topology.fleet) != (index.plan, index.topology.fleet):
-                shared = self._round_index = index
-                self._equal_indexes.clear()
-            self._equal_indexes.add(index)
-        return shared
 
     def _exchange_batches(self, *, should_block: bool) -> None:
         with _report_child_failure():

@@ -5,7 +5,6 @@ from collections.abc import Sequence
 
 from vantra.coordinator.analysis.child import AnalysisArguments, EncodedAnalysis
 from vantra.coordinator.analysis.process import AnalysisProcess
-from vantra.experiment.round_index import RoundIndex
 from vantra.simulation.virtual.analysis_pool import AnalysisPool
 from vantra.store.batching import BATCH_SIZE
 
@@ -34,6 +33,3 @@ class VirtualAnalysisProcess(AnalysisProcess):
         """Only let the virtual duration of `batch` pass."""
         await asyncio.sleep(BATCH_SECONDS if len(batch) < BATCH_SIZE else FULL_BATCH_SECONDS)
         return [None] * len(batch)
-
-    async def prepare_round(self, index: RoundIndex) -> None:
-        """Encoding takes no virtual time, so a child's first job carries the round."""

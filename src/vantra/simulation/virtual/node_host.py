@@ -60,7 +60,7 @@ class NodeHost(Host):
             get_unix_time=lambda: self.unix_offset + self.event_loop.now,
             timing=self._timing,
             stop_storage=self._stop_storage,
-            analysis_process=VirtualAnalysisProcess(self.analysis_pool) if self.analysis_pool else None,
+            analysis_processes=[VirtualAnalysisProcess(self.analysis_pool)] if self.analysis_pool else [],
             peer_transport=SimulatedPeerTransport(
                 self._store.network, self.process, self.cluster_nodes, self._peer_rng
             ),
