@@ -21,7 +21,9 @@ start_process() {
 case $role in
 node)
     start_process node.log python3 -m vantra node "$cluster/node-$4" --data-directory "$5" "${@:6}"
-    start_process usage.jsonl python3 "$scripts/monitor_processes.py" $!
+    node_process_id=$!
+    start_process usage.jsonl python3 "$scripts/monitor_processes.py" $node_process_id
+    start_process throughput.jsonl python3 "$scripts/monitor_throughput.py" "$cluster/node-$4" $node_process_id
     start_process member.jsonl python3 "$scripts/monitor_store.py" member "$cluster/node-$4"
     ;;
 load)

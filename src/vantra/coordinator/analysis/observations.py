@@ -167,8 +167,12 @@ class ObservationRouter:
                     retry_seconds,
                 )
         else:
-            async with self._analysis_limit:
-                await self._analyzer.analyze_hold(active_round, packed, context, report)
+            self._statistics.counters["analyses_started"] += 1
+            try:
+                async with self._analysis_limit:
+                    await self._analyzer.analyze_hold(active_round, packed, context, report)
+            finally:
+                self._statistics.counters["analyses_finished"] += 1
         return ObservationProcessed(round_id)
 
     async def _wait_for_batch(self) -> None:
