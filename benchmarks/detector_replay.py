@@ -57,7 +57,15 @@ def record_sweep(directory, max_count, kind, seed):
     def record_call(state, observation, context):
         index, logs = context.round_index, dict(context.trial_logs)
         calls.append(
-            (state, observation, index.topology.fleet, index.plan, context.leases, context.reported_holds, logs)
+            (
+                state,
+                observation,
+                index.topology.fleet,
+                index.plan,
+                context.leases,
+                context.reported_holds,
+                logs,
+            )
         )
         return analyze_hold(state, observation, context)
 
@@ -112,20 +120,21 @@ def is_close(actual, expected):
     return actual == expected
 
 
-def replay_sweep(save_directory, reference_directory, path):
+def replay_sweep(save_directory, reference_directory, step, path):
     """Return the CPU seconds of each analysis, and the names of the outputs that differ, by its index."""
     compile_detector()
-    seconds, outputs, differences = [], [], {}
-    for arguments in load_calls(path):
+    seconds, outputs, differences = [], {}, {}
+    for index, arguments in list(enumerate(load_calls(path)))[::step]:
         started_at = time.process_time()
         analysis = analyze_hold(*arguments)
         seconds.append(time.process_time() - started_at)
-        outputs.append(describe_analysis(analysis))
+        outputs[index] = describe_analysis(analysis)
     if save_directory:
         (save_directory / path.name).write_bytes(pickle.dumps(outputs))
     if reference_directory:
         references = pickle.loads((reference_directory / path.name).read_bytes())
-        for index, (actual, expected) in enumerate(zip(outputs, references, strict=True)):
+        for index, actual in outputs.items():
+            expected = references[index]
             if names := [x for x in expected if x in actual and not is_close(actual[x], expected[x])]:
                 differences[index] = names
     return seconds, differences
@@ -135,7 +144,7 @@ def replay_sweeps(pool, arguments):
     paths = sorted(arguments.directory.glob(f"{arguments.kind}*.pickle"), key=lambda x: -x.stat().st_size)
     if arguments.save:
         arguments.save.mkdir(exist_ok=True)
-    results = pool.map(partial(replay_sweep, arguments.save, arguments.compare), paths)
+    results = pool.map(partial(replay_sweep, arguments.save, arguments.compare, arguments.step), paths)
     seconds_by_kind, name_counts, examples = defaultdict(list), Counter(), []
     for path, (seconds, differences) in zip(paths, results, strict=True):
         seconds_by_kind[path.stem.partition("-")[0]] += seconds
@@ -164,6 +173,7 @@ def main():
     parser.add_argument("sweeps", nargs="*", type=parse_sweeps, metavar="KIND:FIRST_SEED[-LAST_SEED]")
     parser.add_argument("--max-count", type=int, default=600, help="Recorded analyses of one sweep.")
     parser.add_argument("--kind", default="", choices=("", *SWEEPS), help="Replay only these sweeps.")
+    parser.add_argument("--step", type=int, default=1, help="Replay every STEP-th analysis.")
     parser.add_argument("--save", type=Path, help="Directory for the outputs.")
     parser.add_argument("--compare", type=Path, help="Exit with status 1 if they differ from these.")
     parser.add_argument("--processes", type=int)

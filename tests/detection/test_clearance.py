@@ -8,7 +8,6 @@ from msgspec.structs import replace
 from scipy.signal import lfilter
 
 from tests.detection.sweeps import build_scenario
-from vantra.detection.estimation import PairContext, update_tests
 from vantra.detection.evidence import (
     EXPLORER_DTYPE,
     LOOK_DTYPE,
@@ -23,6 +22,7 @@ from vantra.detection.model.noise import estimate_unit
 from vantra.detection.model.own_lag import OwnLag
 from vantra.detection.readings.sensor import Sensor
 from vantra.detection.receiver import open_pairs
+from vantra.detection.updates.estimation import PairContext, update_tests
 from vantra.experiment.demand import LagPolicy
 from vantra.experiment.lag import Lag
 from vantra.fleet.model import Channel

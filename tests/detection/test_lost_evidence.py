@@ -5,7 +5,7 @@ import numpy as np
 from tests.detection.sweeps import ChangingSweep, build_coupling, build_scenario
 from vantra.detection.durable import extract_durable_evidence, recover_evidence
 from vantra.detection.evidence import TEST_DTYPE, Attempt, decode_evidence, store_evidence
-from vantra.detection.rules.screening import compute_margins
+from vantra.detection.model.screening import compute_margins
 
 
 def lose_evidence(state):

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from scipy.special import ndtr
 
-from vantra.detection.rules.screening import MIN_DEFLECTION, compute_margins
+from vantra.detection.model.screening import MIN_DEFLECTION, compute_margins
 
 # A score is the number of standard errors by which the estimate is below the true effect, `min_effect`.
 SCORE_EDGES, SCORE_STEP = np.linspace(-7, 9, 801, retstep=True)

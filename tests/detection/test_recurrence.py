@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.detection.sweeps import ChangingSweep, StrictSweep, build_coupling, build_scenario
-from vantra.detection.rules.recurrence import Look, assess_looks
+from vantra.detection.model.look_assessment import Look, assess_looks
 from vantra.protocol.verdicts import DAY_SECONDS
 from vantra.simulation.plant import Plant
 from vantra.simulation.scoring import exceeds_rate

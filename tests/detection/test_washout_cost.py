@@ -6,7 +6,7 @@ import pytest
 
 from tests.detection.response_plant import ResponseSweep
 from vantra.detection.evidence import Washout, WashoutLooks, decode_evidence
-from vantra.detection.rules.release_levels import has_steady_level
+from vantra.detection.rules.release import has_steady_level
 from vantra.fleet.model import Settings
 
 HOUR = 3600.0

@@ -15,9 +15,9 @@ from tests.simulation.schedules import (
     run_faults,
 )
 from vantra.agent.hold import LocalHold
+from vantra.detection import washout_lengths
 from vantra.detection.confirmation import cfar
 from vantra.detection.readings import phases
-from vantra.detection.rules import washout
 from vantra.experiment.round_index import RoundIndex
 from vantra.experiment.trains import draw_schedules
 from vantra.fleet.model import Channel
@@ -65,7 +65,7 @@ def test_without_token_check_a_paused_sender_yields_a_plausible_wrong_verdict(mo
         return [(get_final_map(result)["chiller", "rack"], list_failed_checks(result)) for result in results]
 
     assert collect_outcomes() == [(True, [])] * len(seeds)
-    monkeypatch.setattr(washout, "PLANNED_CAP_FRACTION", 0.0)  # A washout would outlast the faults.
+    monkeypatch.setattr(washout_lengths, "PLANNED_CAP_FRACTION", 0.0)  # A washout would outlast the faults.
     assert collect_outcomes() == [(True, [])] * len(seeds)
 
     def assume_planned_pulses(observation, context, list_pushes=phases.list_pushes):

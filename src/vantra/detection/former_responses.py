@@ -6,9 +6,9 @@ times. They apply again once a probe repeats the push.
 
 from collections import defaultdict
 
-from vantra.detection.estimation import list_response_times
 from vantra.detection.evidence import FormerResponse, PairEvidence
 from vantra.detection.ledger import Ledger
+from vantra.detection.updates.estimation import list_response_times
 from vantra.fleet.coverage import list_covering_probes
 from vantra.protocol.verdicts import Verdict
 

@@ -10,7 +10,6 @@ from msgspec.structs import replace
 
 from vantra.detection.carry_over import list_unfinished_pairs, select_usable_pairs
 from vantra.detection.channel import VISIBLE_SCORE, ChannelState
-from vantra.detection.estimation import list_response_times
 from vantra.detection.evidence import (
     TEST_DTYPE,
     ChannelModel,
@@ -25,8 +24,9 @@ from vantra.detection.evidence import (
 from vantra.detection.ledger import Ledger
 from vantra.detection.membership import add_later_senders, update_senders
 from vantra.detection.model.own_lag import OwnLag
+from vantra.detection.model.screening import MIN_DEFLECTION
 from vantra.detection.readings.sensor import Sensor
-from vantra.detection.rules.screening import MIN_DEFLECTION
+from vantra.detection.updates.estimation import list_response_times
 from vantra.fleet.model import Channel, Loop
 from vantra.fleet.topology import Topology
 from vantra.protocol.verdicts import ReceiverState, Verdict

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from vantra.detection.channel import VISIBLE_SCORE
 from vantra.detection.evidence import Table
 from vantra.detection.ledger import Ledger
-from vantra.detection.rules.washout import mark_masked_tests
+from vantra.detection.washout_lengths import mark_masked_tests
 from vantra.experiment.rule_ids import RuleId
 
 

@@ -20,11 +20,11 @@ from vantra.detection.model.neighbors import is_survey_due
 from vantra.detection.model.noise_unit import MIN_DIFFERENCE_COUNT
 from vantra.detection.model.pulse_gains import Sampling, compute_cell_gains, compute_pulse_gains
 from vantra.detection.model.responses import MAX_EXCESS_DELAY_TRIALS, MAX_LONG_DELAY_TRIALS
+from vantra.detection.model.screening import compute_first_deficit
 from vantra.detection.model.sizing import has_imprecise_shape
 from vantra.detection.repeated_looks import count_repeats
 from vantra.detection.request_causes import list_rule_ids
-from vantra.detection.rules.screening import compute_first_deficit
-from vantra.detection.rules.washout import (
+from vantra.detection.washout_lengths import (
     compute_screening_washout,
     compute_train_washout,
     compute_washout_seconds,

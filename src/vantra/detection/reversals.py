@@ -10,8 +10,8 @@ import numpy as np
 
 from vantra.detection.channel import HARMFUL_SIGNS, ChannelState
 from vantra.detection.evidence import LOOK_DTYPE, Neighbor, PairEvidence, Table
+from vantra.detection.model.look_assessment import LookAssessment
 from vantra.detection.model.regression import SegmentFit
-from vantra.detection.rules.recurrence import LookAssessment
 from vantra.protocol.verdicts import Effect
 
 

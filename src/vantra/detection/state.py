@@ -14,7 +14,6 @@ from vantra.detection.confirmation.relayed_sizes import (
 )
 from vantra.detection.confirmation.trains import confirm_suspect
 from vantra.detection.decisions import MAX_EMPTY_COUNT, Decisions, merge_spans
-from vantra.detection.estimation import PairContext, update_tests
 from vantra.detection.evidence import LOOK_DTYPE, MIN_READING_COUNT, Neighbor, Segment
 from vantra.detection.former_responses import list_former_times
 from vantra.detection.ledger import Ledger, Suspect
@@ -27,15 +26,15 @@ from vantra.detection.readings.exact_values import restore_caused_values
 from vantra.detection.readings.phases import CompletedPush, HoldContext, Push
 from vantra.detection.readings.segments import SegmentBuilder, ValidatedSegment
 from vantra.detection.readings.sensor import assume_dead_band, compute_visible_fraction
-from vantra.detection.rules.further_probes import drop_released_readings
-from vantra.detection.rules.washout import (
-    compute_train_washout,
+from vantra.detection.updates.estimation import PairContext, update_tests
+from vantra.detection.updates.further_probes import drop_released_readings
+from vantra.detection.updates.washouts import (
     count_missed_washout,
-    is_release_too_late,
     list_released_tests,
     record_washouts,
     restore_withdrawn_tests,
 )
+from vantra.detection.washout_lengths import compute_train_washout, is_release_too_late
 from vantra.protocol.records import LeaseState, Observation, VoidReason
 from vantra.protocol.rounds import TrainDesign
 from vantra.protocol.verdicts import ReceiverState, UndecidedReason

@@ -20,11 +20,11 @@ from vantra.detection.evidence import Neighbor
 from vantra.detection.ledger import Ledger
 from vantra.detection.model.own_lag import OwnLag
 from vantra.detection.model.responses import LagRange
+from vantra.detection.model.screening import compute_first_deficit
 from vantra.detection.plan_changes import compare_neighborhoods, list_members, list_unplanned_senders
 from vantra.detection.readings import phases
 from vantra.detection.readings.phases import CompletedPush, Push
 from vantra.detection.receiver import summarize_demand
-from vantra.detection.rules.screening import compute_first_deficit
 from vantra.experiment.lag import Lag
 from vantra.protocol.records import Observation, VoidReason
 from vantra.protocol.verdicts import ChannelBound, Effect, EvidenceTrace, ReceiverState, Verdict

@@ -26,6 +26,7 @@ OTHER_EDGE_PENALTY = math.log(4)
 INTERMITTENCY_PENALTY = math.log(30)
 # By Ville's inequality, chance ever reaches this score with a probability of 1 in 1,000.
 SIGNIFICANT_SCORE = math.log(1000)
+MAX_COINCIDENCE_SCORE = 1.0  # Any event within a pulse on a calm channel exceeds it.
 
 
 class Events(NamedTuple):

@@ -10,9 +10,9 @@ from vantra.detection.channel import ChannelState
 from vantra.detection.evidence import Neighbor
 from vantra.detection.model import kalman
 from vantra.detection.model.competition import MAX_SPIKE_READINGS
+from vantra.detection.model.look_assessment import ACTIVE_FRACTION
 from vantra.detection.model.regression import MIN_DISTURBANCE_RATE, MIN_RESPONSE_RATE, SegmentFit
 from vantra.detection.model.responses import MAX_EXCESS_DELAY_TRIALS
-from vantra.detection.rules.recurrence import ACTIVE_FRACTION
 from vantra.experiment.lag import Lag
 
 # The weight of `MIN_DISTURBANCE_RATE` as the prior rate of large disturbances, in readings.

@@ -16,7 +16,8 @@ from scipy.special import bdtrc, softmax
 from vantra.detection.channel import CERTAIN_SCORE, VISIBLE_SCORE, ChannelState
 from vantra.detection.evidence import Estimate, Neighbor
 from vantra.detection.model import events
-from vantra.detection.model.events import SIGNIFICANT_SCORE, Events
+from vantra.detection.model.coincidences import mark_abrupt_changes
+from vantra.detection.model.events import MAX_COINCIDENCE_SCORE, SIGNIFICANT_SCORE, Events
 from vantra.detection.model.noise_unit import MAX_MISFIT_FRACTION
 from vantra.detection.model.probe_shape import ProbeShape, compute_shape_responses
 from vantra.detection.model.regression import SegmentFit
@@ -26,8 +27,6 @@ from vantra.detection.model.sizing import NOISE_ERROR_FACTORS, compute_error_fac
 from vantra.detection.model.spread import NEUTRAL_FRACTION, VARIANCE_FACTOR
 from vantra.detection.model.value_rates import RateModel
 from vantra.detection.readings.exact_values import mark_isolated_readings, measure_rate_changes
-from vantra.detection.rules.clearing import MAX_COINCIDENCE_SCORE
-from vantra.detection.rules.coincidence import mark_abrupt_changes
 from vantra.experiment.lag import FloatArray
 
 # Log-likelihood that a shape must gain over its alternatives, and that keeps it or is worth another look.

@@ -17,9 +17,7 @@ from vantra.detection.model.imitation import (
     compute_local_noise,
     mark_disturbances,
 )
-from vantra.detection.model.regression import SegmentFit
-from vantra.detection.model.spread import VARIANCE_FACTOR, measure_spreads
-from vantra.detection.rules.recurrence import (
+from vantra.detection.model.look_assessment import (
     INTERMITTENT_PROBABILITY,
     OUTLIER_SCORE,
     Look,
@@ -27,7 +25,9 @@ from vantra.detection.rules.recurrence import (
     assess_looks,
     find_corroborated_tests,
 )
-from vantra.detection.rules.screening import MIN_MARGIN_FRACTION
+from vantra.detection.model.regression import SegmentFit
+from vantra.detection.model.screening import MIN_MARGIN_FRACTION
+from vantra.detection.model.spread import VARIANCE_FACTOR, measure_spreads
 from vantra.experiment.lag import FloatArray, Lag
 
 # Even on a channel that has shown none, a rare spike is likelier than a response in a part of a pulse.

@@ -16,6 +16,7 @@ from vantra.detection.model.imitation import (
     is_late,
     is_replicated,
 )
+from vantra.detection.model.look_assessment import LookAssessment
 from vantra.detection.model.looks import (
     BoolArray,
     History,
@@ -30,9 +31,6 @@ from vantra.detection.model.pooling import ANY_LOOK, Estimates, LookEquations
 from vantra.detection.model.regression import SegmentFit, share_lines
 from vantra.detection.model.responses import MAX_EXCESS_DELAY_TRIALS, LagFamily, LagRange
 from vantra.detection.readings.sensor import compute_visible_fraction
-from vantra.detection.rules.recurrence import (
-    LookAssessment,
-)
 from vantra.experiment.lag import FloatArray, Lag
 
 SUSPECT_SCORE = 4.0  # In standard errors: a response that is cheaper to confirm than to clear.

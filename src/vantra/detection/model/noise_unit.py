@@ -14,6 +14,7 @@ from scipy.ndimage import maximum_filter1d
 from vantra.detection.channel import VISIBLE_SCORE, ChannelState
 from vantra.detection.model import survey
 from vantra.detection.model.bursts import list_burst_senders
+from vantra.detection.model.coincidences import mark_abrupt_changes
 from vantra.detection.model.design import EXPLORATION_VARIANCE, MIN_CURVE_ERROR, compute_median
 from vantra.detection.model.imitation import is_replicated
 from vantra.detection.model.kalman import MEDIAN_DEVIATION
@@ -29,7 +30,6 @@ from vantra.detection.model.regression import SegmentFit
 from vantra.detection.model.spread import NEUTRAL_FRACTION, measure_spreads
 from vantra.detection.readings import sensor
 from vantra.detection.readings.exact_values import mark_isolated_readings
-from vantra.detection.rules.coincidence import mark_abrupt_changes
 from vantra.experiment.lag import FloatArray
 
 MIN_DIFFERENCE_COUNT = 24

@@ -17,6 +17,7 @@ from vantra.detection.evidence import (
     Segment,
 )
 from vantra.detection.ledger import Ledger
+from vantra.detection.model.coincidences import EVENT_SCORE
 from vantra.detection.model.design import compute_median
 from vantra.detection.model.kalman import MEDIAN_DEVIATION
 from vantra.detection.model.neighbors import apply_own_shape
@@ -26,7 +27,6 @@ from vantra.detection.plan_changes import list_members, list_unplanned_senders
 from vantra.detection.readings import phases, sensor
 from vantra.detection.readings.exact_values import add_codes, ingest_exact_values
 from vantra.detection.readings.phases import CompletedPush, HoldContext, Push
-from vantra.detection.rules.coincidence import EVENT_SCORE
 from vantra.experiment.lag import FloatArray, Lag
 from vantra.protocol.records import Observation, VoidReason
 

@@ -1,1 +1,1 @@
-"""The independent rules that precede a clearance. See `interface` and `combination`."""
+"""The independent rules that precede a clearance. See `interface`; `updates.combination` combines them."""

@@ -21,10 +21,10 @@ from vantra.detection.model.looks import BoolArray, IndexArray
 from vantra.detection.model.measurement import SUSPECT_SCORE
 from vantra.detection.model.raw_views import HORIZON_TRIALS, RAMP_TRIALS, RawRegression, RawSize, RawView
 from vantra.detection.model.regression import SegmentFit
+from vantra.detection.model.screening import MIN_GROWTH
 from vantra.detection.rules.interface import Bound, MeasurementRequest, RuleResult
 from vantra.detection.rules.paired_trains import pair_response, request_latch_train
 from vantra.detection.rules.raw_series import EXCURSION_MULTIPLE, RawReadings
-from vantra.detection.rules.screening import MIN_GROWTH
 from vantra.experiment.lag import FloatArray
 from vantra.experiment.rule_ids import RuleId
 

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from vantra.detection.rules.screening import compute_first_deficit
+from vantra.detection.model.screening import compute_first_deficit
 from vantra.experiment.demand import CHANNEL_DTYPE, REQUEST_DTYPE, DemandPayload
 from vantra.experiment.lag import FloatArray
 from vantra.fleet.topology import Topology

@@ -1,7 +1,7 @@
 """Update a channel's tests from its stored readings.
 
-`fitting` fits the readings, `measurement` estimates the tests, `clearing` decides them and `sizing`
-sizes their responses. Only this module and `irregular_tests` write the results of the last three.
+`fitting` fits the readings, `measurement` estimates the tests, the rules decide them and `sizing` sizes
+their responses.
 """
 
 import math
@@ -12,14 +12,12 @@ import numpy as np
 
 from vantra.detection.channel import CERTAIN_SCORE, VISIBLE_SCORE, ChannelState
 from vantra.detection.evidence import Neighbor, ObservedResponse, PairEvidence, Table
+from vantra.detection.model.coincidences import measure_coincidences
 from vantra.detection.model.design import compute_median
 from vantra.detection.model.events import SIGNIFICANT_SCORE
+from vantra.detection.model.exclusions import UNEXPLAINED_SCORE, UNIT_VARIANCE, measure_exclusions
 from vantra.detection.model.fitting import update_fit
-from vantra.detection.model.irregular_tests import (
-    describe_terms,
-    list_changed_senders,
-    write_irregularities,
-)
+from vantra.detection.model.look_assessment import MAX_REFERENCE_COUNT
 from vantra.detection.model.looks import BoolArray, History, IndexArray
 from vantra.detection.model.measurement import (
     LAG_PENALTY,
@@ -32,21 +30,21 @@ from vantra.detection.model.measurement import (
 from vantra.detection.model.neighbors import predict_effects
 from vantra.detection.model.regression import MIN_RESPONSE_RATE, SegmentFit
 from vantra.detection.model.responses import LagRange
+from vantra.detection.model.screening import compute_first_deficit
 from vantra.detection.model.sizing import SLOW_TRIALS, size_response
 from vantra.detection.reversals import discard_reversed_looks
 from vantra.detection.rules import raw_readings
-from vantra.detection.rules.clearing import UNEXPLAINED_SCORE, ClearingRules, decide_tests
-from vantra.detection.rules.coincidence import measure_coincidences
-from vantra.detection.rules.combination import write_results
-from vantra.detection.rules.recurrence import MAX_REFERENCE_COUNT
-from vantra.detection.rules.screening import compute_first_deficit
+from vantra.detection.rules.interface import MeasuredTests
+from vantra.detection.updates.combination import apply_model_rules, write_results
+from vantra.detection.updates.irregular_tests import (
+    describe_terms,
+    list_changed_senders,
+    write_irregularities,
+)
 from vantra.experiment.lag import FloatArray, Lag
 from vantra.fleet.model import Loop
 from vantra.protocol.verdicts import TimeSpan, Verdict
 
-# The relative variance of the noise unit, times the number of changes behind it. Consecutive changes of white
-# noise share a reading, which raises it from 1/2.
-UNIT_VARIANCE = 0.75
 SLOWER_RATIO = 1.25  # A neighbor is slower from this multiple of the own lag.
 # A response that an earlier sweep, a look or the trial logs have shown is a suspect from this score.
 EXPECTED_SUSPECT_SCORE = 2.0
@@ -110,12 +108,11 @@ def _update_tests_once(
             channel.model.baseline = newest.segment.baseline + level
         isolated = isolate_probes(channel, measurement, history)
         coincidences = measure_coincidences(channel, fit.segment_fits, history.tests)
-        clearances = decide_tests(isolated, coincidences, history, _build_rules(channel))
-        tests = history.tests.copy()
-        tests["cleared"] &= clearances.cleared  # A channel that has lost its calibration only withdraws them.
-        calibrated_names = ("cleared", "first_deflection") * channel.is_calibrated
-        for name in ("bound", "deficit", "delay", "rule_id", *calibrated_names):
-            tests[name] = getattr(clearances, name)
+        exclusions, tests = measure_exclusions(channel, isolated, history), history.tests.copy()
+        measured = MeasuredTests(
+            isolated, exclusions, coincidences, channel.planned_ranges, channel.is_calibrated
+        )
+        required_windows = apply_model_rules(channel, measured, history, tests)
         _write_responses(context, channel, fit.senders, tests, measurement)
         noise = channel.model.noise
         noise.has_coincidence &= not fit.is_refit  # Only a refit measures all tests.
@@ -127,9 +124,7 @@ def _update_tests_once(
         expected_effects = np.where(history.previous_effects, history.previous_effects, logged_effects)
         _write_suspects(channel, tests, measurement, expected_effects)
         _write_response_times(context, channel, fit.senders, tests, measurement, history)
-        required_windows = clearances.required_windows | _await_earlier_responses(
-            channel, tests, isolated, history
-        )
+        required_windows |= _await_earlier_responses(channel, tests, isolated, history)
         for test, windows in required_windows.items():
             pair = context.pairs[tests["sender"][test]]
             by_channel = pair.required_windows
@@ -179,7 +174,7 @@ def _await_earlier_responses(
 ) -> dict[int, tuple[TimeSpan, ...]]:
     """Keep a coupled sender's other probes open until their times of day, and return those windows.
 
-    Such a test can end without a clearance, for which `decide_tests` waits before it requires them.
+    Such a test can end without a clearance, for which the recurrence rule waits before it requires them.
     """
     windows = {
         test: x.required_windows
@@ -195,17 +190,6 @@ def _mark_senders(context: PairContext, tests: Table, senders: list[int]) -> Boo
     is_marked = np.zeros(len(context.pairs), bool)
     is_marked[senders] = True
     return np.asarray(is_marked[tests["sender"]])
-
-
-def _build_rules(channel: ChannelState) -> ClearingRules:
-    variance = UNIT_VARIANCE * channel.is_calibrated / max(channel.model.noise.difference_count, 1)
-    return ClearingRules(
-        1 - channel.settings.detection_probability,
-        channel.min_effect,
-        None if channel.configuration.min_effect_absolute else variance,
-        channel.planned_ranges,
-        not channel.model.sensor.is_coarse,
-    )
 
 
 def _is_stored(channel: ChannelState, sender: int, time: float) -> bool:

@@ -11,16 +11,15 @@ from scipy.special import bdtrc
 from vantra.detection.channel import ChannelState
 from vantra.detection.evidence import Segment
 from vantra.detection.model import kalman
+from vantra.detection.model.coincidences import EVENT_SCORE, compute_min_event
 from vantra.detection.model.events import mark_pulses
 from vantra.detection.model.raw_scale import (
     compute_min_scale,
 )
 from vantra.detection.model.regression import SegmentFit
+from vantra.detection.model.release_steps import ReleaseSteps
 from vantra.detection.model.responses import MAX_EXCESS_DELAY_TRIALS
 from vantra.detection.readings.exact_values import mark_isolated_readings
-from vantra.detection.rules.coincidence import EVENT_SCORE, compute_min_event
-from vantra.detection.rules.release_levels import MAX_DRIFT_SECONDS, MAX_LEVEL_RANGE
-from vantra.detection.rules.release_steps import ReleaseSteps
 from vantra.experiment.lag import FloatArray
 
 SETTLED_COUNT = 10  # Readings at the end of a washout, after the latest release.
@@ -30,6 +29,9 @@ MIN_RETURN_COUNT = 3  # Abrupt changes at the start of a pulse. A spike makes tw
 # That chance puts so many isolated values outside the second half of a washout. With none in that half, two
 # in the `RISE_COUNT` readings of a pulse suffice.
 MAX_VALUE_PROBABILITY = 0.03
+# In multiples of the smallest event. Drift seldom moves the level this far in a hold, and a slow decay does.
+MAX_LEVEL_RANGE = 4.0
+MAX_DRIFT_SECONDS = 3 * 3600.0  # A daily cycle has about a constant slope for this long.
 STEP_SIDE_COUNT = 2  # Readings on each side of a step, so that a spike is none.
 RISE_COUNT = MAX_EXCESS_DELAY_TRIALS + MIN_RETURN_COUNT  # Readings in which they are awaited.
 

@@ -12,7 +12,7 @@ from vantra.detection.channel import ChannelState
 from vantra.detection.evidence import WashoutLooks
 from vantra.detection.model.probe_shape import compute_shape_responses
 from vantra.detection.model.regression import SegmentFit
-from vantra.detection.rules.screening import compute_first_margin
+from vantra.detection.model.screening import compute_first_margin
 from vantra.experiment.lag import FloatArray
 
 MAX_STEP_COUNT = 60  # Times of a fall that are tested in one hold.

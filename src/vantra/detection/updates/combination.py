@@ -1,15 +1,55 @@
-"""Write the rules' results to the tests. A test stays cleared only if no rule requests a measurement."""
+"""Combine the rules' results, and write them to the tests. A test is cleared if no rule requests a look."""
 
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
 
 import numpy as np
 
 from vantra.detection.channel import VISIBLE_SCORE, ChannelState
 from vantra.detection.evidence import Neighbor, PairEvidence, RawResponse, Table
-from vantra.detection.model.looks import BoolArray
-from vantra.detection.rules.clearing import MIN_DEFICIT_FRACTION
-from vantra.detection.rules.interface import Bound, MeasurementRequest, RuleResult
-from vantra.detection.rules.screening import compute_first_deficit
+from vantra.detection.model.looks import BoolArray, History, IndexArray
+from vantra.detection.model.screening import compute_first_deficit
+from vantra.detection.rules import calibration, delay, event_rate, mean, recurrence, variance
+from vantra.detection.rules.interface import (
+    ALL_RANGES,
+    MIN_DEFICIT,
+    Bound,
+    MeasuredTests,
+    MeasurementRequest,
+    RuleResult,
+)
+from vantra.protocol.verdicts import TimeSpan
+
+# They read only the model's fit. The first that requests a look is named as its cause.
+MODEL_RULES = (recurrence, mean, delay, variance, event_rate, calibration)
+
+
+def apply_model_rules(
+    channel: ChannelState, fit: MeasuredTests, history: History, tests: Table
+) -> dict[int, tuple[TimeSpan, ...]]:
+    """Write the decisions to `tests`, a copy of those of `history`. Return the required windows by test."""
+    ranges, bounds, requests = [ALL_RANGES] * len(tests), [0.0] * len(tests), defaultdict(list)
+    for rule in MODEL_RULES:
+        for test, result in rule.evaluate_rule(fit, history).items():
+            ranges[test] &= result.ranges
+            bounds[test] += result.effect  # Only the mean rule states one.
+            if isinstance(result, MeasurementRequest):
+                requests[test].append(result)
+    (deficits, delays, rule_ids), windows = np.zeros((3, len(tests))), {}
+    for test, rows in requests.items():
+        deficits[test], delays[test] = max(x.deficit for x in rows), max(x.delay for x in rows)
+        rule_ids[test], has_other_look = rows[0].rule_id, any(x.deficit and not x.timed_look for x in rows)
+        for look in (x.timed_look for x in rows if x.timed_look):
+            if not (look.is_deferred and has_other_look):
+                deficits[test], windows[test] = look.deficit, look.required_windows
+    sizes = fit.measurement.sizes[:, 0]
+    first_deficits = compute_first_deficit(1 - channel.settings.detection_probability)
+    tests["deficit"] = deficits * first_deficits * (channel.min_effect / sizes) ** 2
+    tests["bound"] = np.where(deficits > 0, bounds, np.minimum(bounds, sizes))
+    tests["cleared"], tests["delay"], tests["rule_id"] = ranges, delays, rule_ids
+    if channel.is_calibrated:
+        tests["first_deflection"] = fit.exclusions.first_deflections
+    return {test: x for test, x in windows.items() if x}
 
 
 def _write_response(channel: ChannelState, test: Table, response: RawResponse) -> None:
@@ -24,10 +64,17 @@ def _write_response(channel: ChannelState, test: Table, response: RawResponse) -
     neighbor.unfinished_probes = [x for x in neighbor.unfinished_probes if x != probe]
 
 
-def _open_tests(channel: ChannelState, selection: slice | BoolArray) -> None:
-    deficit = MIN_DEFICIT_FRACTION * compute_first_deficit(1 - channel.settings.detection_probability)
+def open_tests(channel: ChannelState, selection: slice | BoolArray | IndexArray) -> None:
+    """Withdraw the selected tests' clearances, and request at least the shortest look."""
+    deficit = MIN_DEFICIT * compute_first_deficit(1 - channel.settings.detection_probability)
     channel.tests["cleared"][selection] = 0
     channel.tests["deficit"][selection] = np.maximum(channel.tests["deficit"][selection], deficit)
+
+
+def replace_request(channel: ChannelState, index: int, request: MeasurementRequest) -> None:
+    """Make `request` the only one of the test at `index`."""
+    deficit = request.deficit * compute_first_deficit(1 - channel.settings.detection_probability)
+    channel.tests[["cleared", "deficit", "delay"]][index] = request.ranges, deficit, request.delay
 
 
 def _write_request(
@@ -38,7 +85,7 @@ def _write_request(
         return
     test[["rule_id", "push_seconds", "width_seconds"]] = request[:3]
     if not request.is_deferred:
-        _open_tests(channel, slice(index, index + 1))
+        open_tests(channel, slice(index, index + 1))
     if request.overrides_model:
         test["is_suspect"], test["score"] = False, np.minimum(test["score"], VISIBLE_SCORE)
         # Looks that disagree under a wrong model do not show a dependence on the time of day.
@@ -71,6 +118,6 @@ def open_deferred_tests(channels: Sequence[ChannelState], is_finished: BoolArray
         tests = channel.tests
         is_deferred = is_finished[tests["sender"]] & (tests["push_seconds"] + tests["width_seconds"] > 0)
         is_deferred &= tests["deficit"] == 0
-        _open_tests(channel, is_deferred)
+        open_tests(channel, is_deferred)
         is_waiting[tests["sender"][is_deferred]] = True
     return is_waiting

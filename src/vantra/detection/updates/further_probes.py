@@ -16,7 +16,9 @@ from vantra.detection.evidence import Neighbor
 from vantra.detection.ledger import Ledger, Suspect
 from vantra.detection.readings.phases import CompletedPush, Push
 from vantra.detection.readings.segments import Readings
-from vantra.detection.rules.washout import START_TOLERANCE_TRIALS, count_masked_rises, mark_masked_tests
+from vantra.detection.rules.release import START_TOLERANCE_TRIALS
+from vantra.detection.updates.washouts import count_masked_rises
+from vantra.detection.washout_lengths import mark_masked_tests
 from vantra.experiment.demand import MIN_REFERENCE_COUNT
 from vantra.protocol.verdicts import Verdict
 

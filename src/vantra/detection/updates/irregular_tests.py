@@ -9,15 +9,14 @@ from msgspec.structs import astuple
 
 from vantra.detection.channel import CERTAIN_SCORE, VISIBLE_SCORE, ChannelState
 from vantra.detection.evidence import Estimate, Neighbor, Table
+from vantra.detection.model.coincidences import Coincidences
 from vantra.detection.model.event_rates import count_excluded_delays
-from vantra.detection.model.events import SIGNIFICANT_SCORE
+from vantra.detection.model.events import MAX_COINCIDENCE_SCORE, SIGNIFICANT_SCORE
 from vantra.detection.model.irregular import Irregularity, ProbeAnalysis
 from vantra.detection.model.looks import BoolArray, History
 from vantra.detection.model.measurement import SUSPECT_SCORE, Measurement
 from vantra.detection.model.regression import SegmentFit
-from vantra.detection.rules.clearing import MAX_COINCIDENCE_SCORE
-from vantra.detection.rules.coincidence import Coincidences
-from vantra.detection.rules.screening import compute_first_deficit
+from vantra.detection.model.screening import compute_first_deficit
 from vantra.experiment.lag import FloatArray
 
 MAX_AMBIGUOUS_LOOK_COUNT = 8  # After these, a shape or a spread that has not become clear is absent.

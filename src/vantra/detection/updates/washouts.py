@@ -1,9 +1,4 @@
-"""The check that a sender's own trials have not kept its response on during the looks at it.
-
-A response that is released late can be at its full size before a push, which then changes nothing. A washout
-is an interval in which the sender stays at neutral for longer than any release, while the receiver records.
-Long holds supply most washouts at no cost. A pair without one requests it when nothing else keeps it open.
-"""
+"""Record the washouts that a hold supplies, and withdraw the tests that the release rule keeps open."""
 
 import math
 from collections.abc import Collection, Iterable, Mapping
@@ -11,98 +6,43 @@ from collections.abc import Collection, Iterable, Mapping
 import numpy as np
 from numpy.typing import NDArray
 
-from vantra.detection.channel import CERTAIN_SCORE, VISIBLE_SCORE, ChannelState
-from vantra.detection.confirmation.raw_trains import is_train_paired
+from vantra.detection.channel import VISIBLE_SCORE, ChannelState
 from vantra.detection.evidence import Neighbor, PairEvidence, Washout, WashoutLooks
-from vantra.detection.ledger import Ledger, Suspect
+from vantra.detection.ledger import Ledger
 from vantra.detection.model.events import SIGNIFICANT_SCORE, list_edges
-from vantra.detection.model.raw_scale import (
-    PRECISE_COUNT,
-    SETTLING_TRIALS,
-    measure_settled_scale,
-)
+from vantra.detection.model.hold_residuals import MIN_CALM_FRACTION, RISE_COUNT, SETTLED_COUNT, HoldResiduals
 from vantra.detection.model.regression import SegmentFit
-from vantra.detection.model.responses import MAX_EXCESS_DELAY_TRIALS
-from vantra.detection.model.shape_search import MAX_RELEASE_TRIALS, compute_longest_release
+from vantra.detection.model.release_steps import has_rise
+from vantra.detection.model.shape_search import MAX_RELEASE_TRIALS
 from vantra.detection.readings.exact_values import is_rate_release_possible
-from vantra.detection.rules.clearing import MIN_DEFICIT_FRACTION
-from vantra.detection.rules.coincidence import compute_min_event
-from vantra.detection.rules.hold_residuals import (
-    MIN_CALM_FRACTION,
-    RISE_COUNT,
-    SETTLED_COUNT,
-    HoldResiduals,
+from vantra.detection.rules.interface import Bound, MeasurementRequest, RuleResult
+from vantra.detection.rules.release import (
+    HALVING_COUNT,
+    MAX_MISSED_COUNT,
+    START_TOLERANCE_TRIALS,
+    has_any_response,
+    has_masked_response,
+    has_shown_response,
 )
-from vantra.detection.rules.release_levels import has_steady_level
-from vantra.detection.rules.release_steps import compute_rise_bound, has_rise
-from vantra.detection.rules.screening import compute_first_deficit
-from vantra.experiment.demand import MIN_PHASE_COUNT, SPARE_TRIAL_COUNT
-from vantra.experiment.trains import MIN_CELL_COUNT
+from vantra.detection.updates.combination import open_tests, replace_request
+from vantra.detection.washout_lengths import compute_washout_seconds, evaluate_release, mark_masked_tests
 
-MAX_CAP_FRACTION = 0.6  # Of a repeated washout. The rest of a hold is needed to measure a response.
-PLANNED_CAP_FRACTION = 0.96  # The planner keeps slack below a cap, and rounds to cells.
-# From the first of these counts, each hold that misses a washout halves it. From the other, none is required.
-HALVING_COUNT, MAX_MISSED_COUNT = 2, 4
 # A miss counts this much if it is probably no limit of the two loops: a fault, or pulses for other receivers.
 TRANSIENT_WEIGHT = 0.25
 # The first veto halves a washout. A shorter one may meet a periodic veto by chance, so it is tried twice.
 VETO_WEIGHT = 0.5
 LONG_HOLD_RATIO = 1.25  # Of a hold that had room for its washout.
-MAX_LOOK_COUNT = 3  # After washouts and without a response. Later looks need none, even if the level changes.
-MAX_SETTLING_HOLD_COUNT = 2  # A sweep's first holds, in which all loops take part, and one more for a fault.
-START_TOLERANCE_TRIALS = 2  # A hold begins at a trial boundary, and its first reading is up to a trial later.
 UNREPORTED_WEIGHT = 0.5  # A hold that was only planned may have failed, so it takes two.
 RETURN_PROBABILITY = 0.8  # That a spread of `VARIANCE_FACTOR` times `min_effect` causes them, at least.
-MAX_CHANCE = 0.25  # Of a disturbance at a pulse. Above it, chance can keep a majority for many holds.
 MAX_COUPLED_REQUEST_COUNT = 12  # A confirmed pair is final after these, even if its level keeps shifting.
 MAX_RISE_LOOK_COUNT = 12  # After washouts. A rise that has no shape by then only raises the stated bound.
 MIN_CALM_COUNT = 2  # Washouts whose calm a pulse has ended. A single one may be an idle interval.
 
 
-def _compute_washout_range(ledger: Ledger, index: int, sender: int) -> tuple[float, float]:
-    """Return the washout that leaves room to measure a response, and the longest before one pulse."""
-    channel, settings = ledger.channels[index], ledger.settings
-    loop = ledger.topology.loops[ledger.pairs[sender].sender]
-    cap_seconds = min(channel.max_hold_seconds, loop.get_max_hold_seconds(settings))
-    trial_seconds = max(channel.period_seconds, loop.get_trial_seconds(settings))
-    # Taking over from the tuner and handing back take a phase each, at the slower loop's pace.
-    own_phase, phase = (
-        trial_seconds + x.compute_ramp_seconds() + x.min_dwell_seconds for x in (ledger.loop, loop)
-    )
-    reserved_seconds = MIN_PHASE_COUNT * phase + 2 * max(own_phase, phase) + SPARE_TRIAL_COUNT * trial_seconds
-    limit = max(PLANNED_CAP_FRACTION * cap_seconds - reserved_seconds, 0.0)
-    margin = SETTLED_COUNT * channel.period_seconds
-    return (
-        min(MAX_RELEASE_TRIALS * channel.trial_seconds + margin, MAX_CAP_FRACTION * cap_seconds, limit),
-        min(compute_longest_release(cap_seconds, channel.trial_seconds) + margin, limit),
-    )
-
-
-def compute_washout_seconds(ledger: Ledger, index: int, sender: int, is_longest: bool = True) -> float:
-    """Return the washout that the two loops' limits allow on the channel at `index`.
-
-    It outlasts `max_release_seconds`. Once a response has shown, it lasts as long as its release needs.
-    """
-    washout = ledger.pairs[sender].washouts.get(index, Washout())
-    seconds, longest_seconds = _compute_washout_range(ledger, index, sender)
-    channel, has_response = ledger.channels[index], _has_any_response(washout)
-    margin = SETTLED_COUNT * channel.period_seconds
-    if has_response and washout.release_seconds:
-        longest_seconds = min(longest_seconds, max(seconds, washout.release_seconds + margin))
-    elif not is_longest:
-        longest_seconds = seconds
-    elif not has_response:
-        release = max(MAX_RELEASE_TRIALS * channel.trial_seconds, ledger.settings.max_release_seconds or 0.0)
-        longest_seconds = min(longest_seconds, release + margin)
-    if washout.missed_count < HALVING_COUNT:
-        return longest_seconds
-    return max(seconds / (1 << int(washout.missed_count) - 1), min(washout.allowed_seconds, longest_seconds))
-
-
 def count_missed_washout(pair: PairEvidence, is_vetoed: bool) -> None:
     """Count a hold that was planned for the pair, and that ended before its look."""
     for washout in pair.washouts.values():
-        if not washout.is_requested or _has_any_response(washout):
+        if not washout.is_requested or has_any_response(washout):
             continue
         if is_vetoed:
             washout.missed_count = max(washout.missed_count + VETO_WEIGHT, HALVING_COUNT)
@@ -219,7 +159,7 @@ def record_washouts(
             count = sum(x.count for x in washout.looks.values())
             _record_looks(channel, residuals, washout, sender, start, seconds)
             is_missed = count == sum(x.count for x in washout.looks.values())
-            if is_due and is_missed and not _has_any_response(washout):
+            if is_due and is_missed and not has_any_response(washout):
                 is_long = min(end - start, times[-1]) > LONG_HOLD_RATIO * seconds
                 washout.missed_count += TRANSIENT_WEIGHT if is_long else 1.0
                 washout.allowed_seconds = float(list_edges(segment, sender)[0, 0]) - start
@@ -253,62 +193,6 @@ def record_washouts(
     return _update_calm_scale(ledger, index)
 
 
-def _has_shown_response(washout: Washout, looks: WashoutLooks) -> bool:
-    """Return whether half of the pulses after a washout show a response; all, if chance often does."""
-    is_common = RISE_COUNT * (washout.onset_count + washout.shift_count) > MAX_CHANCE * washout.reading_count
-    return looks.has_rise or (1 if is_common else 2) * looks.response_count >= max(looks.count, 1)
-
-
-def _has_response(washout: Washout, looks: WashoutLooks) -> bool:
-    return looks.is_rate_release_possible or _has_shown_response(washout, looks)
-
-
-def _has_any_response(washout: Washout) -> bool:
-    return any(_has_response(washout, x) for x in washout.looks.values())
-
-
-def _is_steady(washout: Washout) -> bool:
-    return washout.steady_count >= 1 and washout.steady_count > washout.changed_count
-
-
-def _is_covered(channel: ChannelState, washout: Washout, looks: WashoutLooks) -> bool:
-    """Return whether steady washouts show that no release has masked the `looks`."""
-    # A release that ended before the first reading has masked only the looks with a shorter lead.
-    min_lead = washout.unseen_seconds - START_TOLERANCE_TRIALS * channel.trial_seconds
-    is_steady = _is_steady(washout) and looks.lead_seconds >= min_lead
-    return is_steady and has_steady_level(washout, looks, compute_min_event(channel))
-
-
-def compute_ruled_out_release(ledger: Ledger, index: int, sender: int) -> float:
-    """Return `ChannelBound.release_seconds` for the channel at `index`."""
-    channel, pair = ledger.channels[index], ledger.pairs[sender]
-    if pair.is_washed_out:
-        return pair.ruled_out_releases.get(channel.model.id, 0.0)
-    washout, lengths = pair.washouts.get(index, Washout()), []
-    for probe in channel.tests["probe"][channel.tests["sender"] == sender].tolist():
-        if channel.get_probe_factor(sender, probe) == 1:
-            looks = washout.looks.get(probe, WashoutLooks())
-            seconds = washout.steady_seconds if _is_covered(channel, washout, looks) else 0.0
-            seconds = max(seconds, looks.washout_seconds if looks.count else 0.0)
-            lengths.append(0.0 if _has_response(washout, looks) else seconds)
-    # The last readings of a washout are the reference, so a release must have ended before them.
-    return max(float(np.floor(min(lengths, default=0.0) - SETTLED_COUNT * channel.period_seconds)), 0.0)
-
-
-def compute_release_effect(ledger: Ledger, index: int, sender: int) -> float:
-    """Return `ChannelBound.release_effect` for the channel at `index`; infinite if nothing bounds it."""
-    channel, pair = ledger.channels[index], ledger.pairs[sender]
-    if pair.is_washed_out:
-        return pair.ruled_out_release_effects.get(channel.model.id, math.inf)
-    washout, bounds = pair.washouts.get(index, Washout()), []
-    for probe in channel.tests["probe"][channel.tests["sender"] == sender].tolist():
-        if channel.get_probe_factor(sender, probe) == 1:
-            looks = washout.looks.get(probe, WashoutLooks())
-            bound = washout.steady_bound if _is_covered(channel, washout, looks) else math.inf
-            bounds.append(min(bound, compute_rise_bound(channel, looks)))
-    return max(bounds, default=math.inf)
-
-
 def list_released_tests(ledger: Ledger, index: int) -> set[tuple[int, int]]:
     """Return each sender and probe whose pulses show a response after washouts on the channel at `index`.
 
@@ -324,7 +208,7 @@ def list_released_tests(ledger: Ledger, index: int) -> set[tuple[int, int]]:
         for sender, pair in enumerate(ledger.pairs)
         if (washout := pair.washouts.get(index)) and washout.is_requested
         for probe, looks in washout.looks.items()
-        if (looks.has_rise or looks.response_count > 1) and _has_shown_response(washout, looks)
+        if (looks.has_rise or looks.response_count > 1) and has_shown_response(washout, looks)
         if not neighbors.get(sender, Neighbor()).shapes
     }
 
@@ -335,44 +219,46 @@ def count_masked_rises(ledger: Ledger, index: int, sender: int, probe: int) -> i
     washout = ledger.pairs[sender].washouts.get(index, Washout())
     looks = washout.looks.get(probe, WashoutLooks())
     is_explained = probe in neighbor.shapes or probe in neighbor.spreads or looks.calm_scales
-    has_release = (washout.release_seconds or washout.changed_count) and _has_shown_response(washout, looks)
+    has_release = (washout.release_seconds or washout.changed_count) and has_shown_response(washout, looks)
     return looks.response_count if has_release and not is_explained else 0
-
-
-def mark_masked_tests(ledger: Ledger, index: int, sender: int) -> NDArray[np.bool_]:
-    """Mark the sender's tests of full probes whose looks may have met a response that was already on."""
-    channel, washout = ledger.channels[index], ledger.pairs[sender].washouts.get(index, Washout())
-    is_masked = np.asarray(channel.tests["sender"] == sender)
-    for row in is_masked.nonzero()[0].tolist():
-        probe = int(channel.tests["probe"][row])
-        looks = washout.looks.get(probe, WashoutLooks())
-        is_full = channel.get_probe_factor(sender, probe) == 1
-        is_due = not (looks.count or _is_covered(channel, washout, looks))
-        is_due &= washout.missed_count < MAX_MISSED_COUNT
-        is_masked[row] = is_full and (is_due or _has_response(washout, looks))
-    return is_masked
 
 
 def _is_unit_in_doubt(ledger: Ledger, index: int) -> bool:
     """Return whether an open pair's next washout may show that a spread has inflated the noise unit."""
     return not ledger.channels[index].model.noise.calm_scale and any(
-        x.calm_scales and _has_response(pair.washouts[index], x)
+        x.calm_scales and has_masked_response(pair.washouts[index], x)
         for pair, is_open in zip(ledger.pairs, ledger.is_open.tolist(), strict=True)
         if is_open and not pair.is_confirmed and index in pair.washouts
         for x in pair.washouts[index].looks.values()
     )
 
 
-def _withdraw_tests(ledger: Ledger, index: int, sender: int, is_masked: NDArray[np.bool_]) -> None:
-    """Request a look after a washout at each of the sender's tests that `is_masked` marks."""
-    channel, washout = ledger.channels[index], ledger.pairs[sender].washouts.setdefault(index, Washout())
-    if not (ledger.pairs[sender].is_confirmed or _has_any_response(washout)):
-        for probe, ranges in channel.tests[["probe", "cleared"]][is_masked].tolist():
+def _withdraw_tests(ledger: Ledger, index: int, sender: int, results: Mapping[int, RuleResult]) -> bool:
+    """Request a look after a washout at each of the sender's tests with a request. Return whether any."""
+    channel, pair = ledger.channels[index], ledger.pairs[sender]
+    requests = {row: x for row, x in results.items() if isinstance(x, MeasurementRequest)}
+    for row, request in requests.items():
+        washout = pair.washouts.setdefault(index, Washout())
+        if not (pair.is_confirmed or has_any_response(washout)):
+            probe, ranges = channel.tests[["probe", "cleared"]][row].item()
             washout.looks.setdefault(probe, WashoutLooks()).withdrawn_ranges = ranges
-    channel.tests["cleared"][is_masked] = 0
-    channel.tests["deficit"][is_masked] = _compute_min_deficit(ledger)
-    channel.tests["delay"][is_masked] = MAX_EXCESS_DELAY_TRIALS * channel.trial_seconds
-    washout.is_requested = True
+        washout.is_requested = True
+        replace_request(channel, row, request)
+    return bool(requests)
+
+
+def _combine_bounds(results: Mapping[int, RuleResult]) -> Bound:
+    bounds = [x if isinstance(x, Bound) else Bound(math.inf) for x in results.values()] or [Bound(math.inf)]
+    return Bound(max(x.effect for x in bounds), release_seconds=min(x.release_seconds for x in bounds))
+
+
+def find_release_bound(ledger: Ledger, index: int, sender: int) -> Bound:
+    """Return what the washouts of `sender` exclude on the channel at `index`."""
+    pair, channel_id = ledger.pairs[sender], ledger.channels[index].model.id
+    if not pair.is_washed_out:
+        return _combine_bounds(evaluate_release(ledger, index, sender))
+    effect = pair.ruled_out_release_effects.get(channel_id, math.inf)
+    return Bound(effect, release_seconds=pair.ruled_out_releases.get(channel_id, 0.0))
 
 
 def restore_withdrawn_tests(ledger: Ledger, index: int, pushed_senders: Collection[int]) -> None:
@@ -391,10 +277,6 @@ def restore_withdrawn_tests(ledger: Ledger, index: int, pushed_senders: Collecti
                 tests["cleared"][is_restored], tests["deficit"][is_restored] = ranges, 0.0
 
 
-def _compute_min_deficit(ledger: Ledger) -> float:
-    return MIN_DEFICIT_FRACTION * compute_first_deficit(1 - ledger.settings.detection_probability)
-
-
 def request_coupled_washouts(ledger: Ledger, is_complete: NDArray[np.bool_]) -> NDArray[np.bool_]:
     """Like `request_washouts`, for confirmed senders, whose verdicts must list the masked effects too."""
     is_waiting = np.zeros(len(ledger.pairs), bool)
@@ -404,17 +286,20 @@ def request_coupled_washouts(ledger: Ledger, is_complete: NDArray[np.bool_]) -> 
             continue
         for index, channel in enumerate(ledger.channels):
             tests, looks = channel.tests, pair.washouts.get(index, Washout()).looks
-            is_masked, is_visible = mark_masked_tests(ledger, index, sender), tests["score"] > VISIBLE_SCORE
+            results, is_visible = evaluate_release(ledger, index, sender), tests["score"] > VISIBLE_SCORE
             neighbor = channel.model.neighbors.get(sender, Neighbor())
             # A visible response needs one look after a washout, unless its own release is known to be late.
             measured = [x for x, y in looks.items() if y.count]
             measured = [x for x in measured if count_masked_rises(ledger, index, sender, x) != 1]
             measured += [x for x, y in neighbor.shapes.items() if y.is_released_late(channel.trial_seconds)]
-            is_masked &= ~(is_visible & np.isin(tests["probe"], measured))
-            if is_masked.any():
-                _withdraw_tests(ledger, index, sender, is_masked)
-                is_waiting[sender] = True
-            if probes := tests["probe"][is_masked & is_visible].tolist():
+            results = {
+                row: x
+                for row, x in results.items()
+                if isinstance(x, MeasurementRequest)
+                and not (is_visible[row] and tests["probe"][row] in measured)
+            }
+            is_waiting[sender] |= _withdraw_tests(ledger, index, sender, results)
+            if probes := [int(tests["probe"][row]) for row in results if is_visible[row]]:
                 neighbor.unfinished_probes = [*neighbor.unfinished_probes, *probes]
                 channel.model.neighbors[sender] = neighbor
         pair.coupled_washout_count += bool(is_waiting[sender])
@@ -425,81 +310,22 @@ def request_washouts(ledger: Ledger, is_cleared: NDArray[np.bool_]) -> NDArray[n
     """Withdraw the masked tests of the senders that `is_cleared` marks. Mark those that must stay open."""
     is_waiting = np.zeros(len(ledger.pairs), bool)
     senders = [x for x in is_cleared.nonzero()[0].tolist() if not ledger.pairs[x].is_washed_out]
+    bounds: dict[int, dict[str, Bound]] = {x: {} for x in senders}
     for index, channel in enumerate(ledger.channels if senders else ()):
-        tests = channel.tests
-        rows = np.isin(tests["sender"], senders if _is_unit_in_doubt(ledger, index) else []).nonzero()[0]
-        is_waiting[tests["sender"][rows]] = True
-        # One of them keeps a request, so that they are decided even if the other pair is abandoned.
-        tests["cleared"][rows[:1]], tests["deficit"][rows[:1]] = 0, _compute_min_deficit(ledger)
+        if _is_unit_in_doubt(ledger, index):
+            rows = np.isin(channel.tests["sender"], senders).nonzero()[0]
+            is_waiting[channel.tests["sender"][rows]] = True
+            # One of them keeps a request, so that they are decided even if the other pair is abandoned.
+            open_tests(channel, rows[:1])
         for sender in senders:
-            if (is_masked := mark_masked_tests(ledger, index, sender)).any():
-                _withdraw_tests(ledger, index, sender, is_masked)
-                is_waiting[sender] = True
+            results = evaluate_release(ledger, index, sender)
+            is_waiting[sender] |= _withdraw_tests(ledger, index, sender, results)
+            if index in ledger.pairs[sender].washouts:
+                bounds[sender][channel.model.id] = _combine_bounds(results)
     for sender in senders:
         if not is_waiting[sender]:
             pair = ledger.pairs[sender]
-            ids = {x: ledger.channels[x].model.id for x in pair.washouts if x < len(ledger.channels)}
-            pair.ruled_out_releases = {ids[x]: compute_ruled_out_release(ledger, x, sender) for x in ids}
-            pair.ruled_out_release_effects = {ids[x]: compute_release_effect(ledger, x, sender) for x in ids}
+            pair.ruled_out_releases = {x: y.release_seconds for x, y in bounds[sender].items()}
+            pair.ruled_out_release_effects = {x: y.effect for x, y in bounds[sender].items()}
             pair.is_washed_out, pair.washouts = True, {}
     return is_waiting
-
-
-def is_washout_requested(pair: PairEvidence) -> bool:
-    return any(x.is_requested for x in pair.washouts.values())
-
-
-def _is_settling_due(channel: ChannelState) -> bool:
-    """Return whether the channel's pulses are so short that only a washout lets its responses decay."""
-    seconds = SETTLING_TRIALS * channel.trial_seconds + PRECISE_COUNT * channel.period_seconds
-    is_possible = seconds < MAX_CAP_FRACTION * channel.max_hold_seconds
-    is_due = channel.needs_settled_readings and len(channel.model.segments) < MAX_SETTLING_HOLD_COUNT
-    return is_possible and is_due and measure_settled_scale(channel) == math.inf
-
-
-def compute_screening_washout(ledger: Ledger, index: int, sender: int) -> float:
-    """Return the seconds of washout that the next look at `sender` needs on the channel at `index`."""
-    channel, washout = ledger.channels[index], ledger.pairs[sender].washouts.get(index, Washout())
-    # Without it, a spread that is released late would fill the readings of every sender's look.
-    is_needed = bool(channel.model.noise.calm_scale)
-    is_needed |= _is_settling_due(channel)
-    is_needed |= any(x == channel.model.id for x, _ in ledger.pairs[sender].remeasured_tests)
-    is_longest = _has_any_response(washout)
-    if washout.is_requested:
-        look_count = max((x.count for x in washout.looks.values()), default=0)
-        is_needed |= not _is_steady(washout) and look_count < MAX_LOOK_COUNT
-        is_longest |= bool(mark_masked_tests(ledger, index, sender).any())
-    return compute_washout_seconds(ledger, index, sender, is_longest) if is_needed or is_longest else 0.0
-
-
-def estimate_hold_limit(ledger: Ledger, index: int, sender: int) -> float:
-    """Return the longest hold of the pair. Only missed washouts show the cap of the sender's agent."""
-    channel, washout = ledger.channels[index], ledger.pairs[sender].washouts.get(index, Washout())
-    if washout.missed_count < HALVING_COUNT or not washout.allowed_seconds:
-        return channel.max_hold_seconds
-    return min(channel.max_hold_seconds, washout.allowed_seconds / MAX_CAP_FRACTION)
-
-
-def compute_train_washout(ledger: Ledger, suspect: Suspect) -> float:
-    """Return the seconds after which a late release is over, so that the train's first rise shows."""
-    channel = ledger.channels[suspect.channel]
-    sender, probe, _, _, score = channel.tests[suspect.test].item()[:5]
-    shape = channel.build_signal_model().get_shape(sender, probe)
-    washout = ledger.pairs[sender].washouts.get(suspect.channel, Washout())
-    if not (shape and score >= CERTAIN_SCORE and (washout.is_requested or washout.changed_count)):
-        return 0.0
-    if is_train_paired(channel, suspect.test):  # The opposite probe ends the response.
-        return 0.0
-    seconds = shape.fall.delay + START_TOLERANCE_TRIALS * channel.trial_seconds
-    # One level shift also fits a shape that never falls, so only repeated rises justify half of a hold.
-    is_repeated = washout.looks.get(probe, WashoutLooks()).response_count > 1
-    if 2 * seconds > channel.max_hold_seconds and not is_repeated:
-        return 0.0
-    return min(seconds, compute_washout_seconds(ledger, suspect.channel, sender))
-
-
-def is_release_too_late(ledger: Ledger, suspect: Suspect) -> bool:
-    """Return whether no hold has room for the suspect's washout, and for a train's rise and its fall."""
-    channel = ledger.channels[suspect.channel]
-    seconds = 2 * compute_train_washout(ledger, suspect) + MIN_CELL_COUNT * channel.period_seconds
-    return seconds > estimate_hold_limit(ledger, suspect.channel, int(channel.tests["sender"][suspect.test]))

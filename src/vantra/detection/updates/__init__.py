@@ -1,0 +1,1 @@
+"""The steps in which `state.apply_hold` writes what the model and the rules return."""
