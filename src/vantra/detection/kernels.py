@@ -8,6 +8,7 @@ from vantra.detection.model.design import SignalModel, build_design
 from vantra.detection.model.noise import INITIAL_SPECTRUM
 from vantra.detection.model.pooling import LookEquations
 from vantra.detection.model.probe_shape import compute_shape_responses
+from vantra.detection.model.raw_scale import mark_undisturbed_changes
 from vantra.detection.model.regression import SegmentFit
 from vantra.detection.model.spread import measure_spreads
 from vantra.detection.model.stacking import StackedReadings
@@ -23,6 +24,7 @@ def compile_detector() -> None:
     log = ParameterLog(0, "", times, np.sin(np.arange(16), dtype="<f2").tobytes())
     segment = Segment(0.0, 0.0, times, times, looks.tobytes(), pulses.tobytes(), [], explorers, [log])
     model = SignalModel(1.0, 1.0, np.array([*INITIAL_SPECTRUM, 1.0]), [], 1.0, Lag(0.0), 0.0, {}, 0.0, 0.0)
+    mark_undisturbed_changes(segment)
     if design := build_design(segment, model, np.zeros(1), np.zeros(1)):
         fit = SegmentFit(segment, design, model)
         fit.fit_exposure()

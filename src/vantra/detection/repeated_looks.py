@@ -3,6 +3,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
+from vantra.detection.arrays import mark_members
 from vantra.detection.channel import ChannelState
 from vantra.detection.evidence import LOOK_DTYPE, Table
 from vantra.detection.ledger import Ledger
@@ -25,7 +26,7 @@ def count_repeats(ledger: Ledger, channel: ChannelState, requests: Table) -> NDA
     """Return the least pulse count of each of `requests`, or 0. Doubling wastes under half of the pulses."""
     repeats, rows = (
         np.zeros(len(requests), np.int64),
-        np.flatnonzero(np.isin(requests["rule_id"], STEPWISE_RULES)),
+        np.flatnonzero(mark_members(requests["rule_id"], STEPWISE_RULES)),
     )
     # A look at a required time of day must fit its window.
     rows = rows[

@@ -10,6 +10,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from vantra.detection.arrays import compute_midpoint
 from vantra.detection.channel import ChannelState
 from vantra.detection.evidence import Table
 from vantra.detection.model import events, kalman
@@ -88,12 +89,14 @@ def _score_with_responses(
 
 def _list_extremes(channel: ChannelState, fits: Sequence[SegmentFit]) -> list[Events]:
     """Return the readings that may be a channel's first timeouts, or nothing if there is none."""
-    history = []
+    history, min_size = [], MIN_EXTREME_SCORE * channel.quiet_scale
+    if all((x.residuals.max() - x.residuals.min()) * x.design.scale <= min_size for x in fits):
+        return []
     for fit in fits:
-        sizes = np.abs(fit.residuals - np.median(fit.residuals))
+        sizes = np.abs(fit.residuals - compute_midpoint(fit.residuals))
         # The misfit of a response is smaller than that response.
         response_range = np.ptp(fit.design.values - fit.residuals)
-        limit = max(MIN_EXTREME_SCORE * channel.quiet_scale / fit.design.scale, 2 * response_range)
+        limit = max(min_size / fit.design.scale, 2 * response_range)
         history.append(Events(fit.segment, fit.design.times, sizes > limit))
     return history if any(x.is_event.any() for x in history) else []
 

@@ -8,6 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from vantra.detection.arrays import mark_members
 from vantra.detection.evidence import (
     EXPLORER_DTYPE,
     LOOK_DTYPE,
@@ -92,7 +93,7 @@ class Design(NamedTuple):
         return np.asarray((self.added_variances > 1) & (overlaps > MAX_OVERLAP))
 
     def mark_probe_columns(self, sender: int, probe: int) -> NDArray[np.bool_]:
-        return np.isin(
+        return mark_members(
             self.sources, np.flatnonzero((self.looks["sender"] == sender) & (self.looks["probe"] == probe))
         )
 
@@ -179,7 +180,7 @@ def _add_shape_terms(
     for sender, neighbor in model.neighbors.items():
         for probe, shape in neighbor.shapes.items():
             indexes = ((looks["sender"] == sender) & (looks["probe"] == probe)).nonzero()[0]
-            own, row = pulses[np.isin(pulses["look"], indexes)], shape.build_row()
+            own, row = pulses[mark_members(pulses["look"], indexes)], shape.build_row()
             edges = np.column_stack([own["start"], own["end"]]).astype(float)
             shapes = row * (1 + np.array([(0, 0, 0, 0), (0.1, 0, 0, 0), (0, 0, 0.1, 0)]))
             responses, remainders = compute_shape_responses(times, edges, shapes)

@@ -4,7 +4,9 @@ A fit removes such events as disturbances, which is right only if they fall on a
 Each score is a log-likelihood ratio against chance, at the rate of the events outside that sender's pulses.
 """
 
+import functools
 import math
+from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
@@ -55,12 +57,19 @@ class Background(NamedTuple):
         return sum(self.score_window(x, 1 - (1 - READING_PROBABILITY) ** len(x)) for x in blocks)
 
 
+@functools.lru_cache(maxsize=32)  # The segments of one analysis.
+def _index_edges(looks: bytes, pulses: bytes) -> dict[tuple[int, int | None], list[tuple[float, float]]]:
+    keys, edges = np.frombuffer(looks, LOOK_DTYPE).tolist(), defaultdict(list)
+    for look, start, end in np.frombuffer(pulses, PULSE_DTYPE).tolist():
+        edges[keys[look][:2]].append((start, end))
+        edges[keys[look][0], None].append((start, end))
+    return dict(edges)
+
+
 def list_edges(segment: Segment, sender: int, probe: int | None = None) -> FloatArray:
     """Return the start and the end of each pulse of `probe`, or of any of the sender's probes."""
-    pulses = np.frombuffer(segment.pulses, PULSE_DTYPE)
-    looks = np.frombuffer(segment.looks, LOOK_DTYPE)[pulses["look"]]
-    pulses = pulses[(looks["sender"] == sender) & (probe is None or looks["probe"] == probe)]
-    return np.sort(np.column_stack([pulses["start"], pulses["end"]]).astype(float), axis=0)
+    edges = _index_edges(segment.looks, segment.pulses).get((sender, probe))
+    return np.array(sorted(edges)) if edges else np.empty((0, 2))
 
 
 def mark_pulses(times: FloatArray, edges: FloatArray) -> NDArray[np.bool_]:

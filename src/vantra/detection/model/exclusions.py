@@ -5,9 +5,10 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from vantra.detection.arrays import BoolArray
 from vantra.detection.channel import CERTAIN_SCORE, VISIBLE_SCORE, ChannelState
 from vantra.detection.model import screening
-from vantra.detection.model.looks import BoolArray, History
+from vantra.detection.model.looks import History
 from vantra.detection.model.measurement import Measurement
 from vantra.detection.model.responses import LagRange
 from vantra.experiment.lag import FloatArray

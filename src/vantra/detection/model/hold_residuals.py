@@ -4,10 +4,10 @@ import math
 from collections.abc import Sequence
 
 import numpy as np
-from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 from scipy.special import bdtrc
 
+from vantra.detection.arrays import compute_midpoint
 from vantra.detection.channel import ChannelState
 from vantra.detection.evidence import Segment
 from vantra.detection.model import kalman
@@ -37,7 +37,9 @@ RISE_COUNT = MAX_EXCESS_DELAY_TRIALS + MIN_RETURN_COUNT  # Readings in which the
 
 
 def _compute_medians(values: FloatArray) -> FloatArray:
-    return np.asarray(np.median(sliding_window_view(values, min(MEDIAN_LENGTH, len(values))), axis=1))
+    length = min(MEDIAN_LENGTH, len(values))
+    windows = np.sort(values[np.arange(len(values) - length + 1)[:, None] + np.arange(length)])
+    return np.asarray((windows[:, length // 2] + windows[:, (length - 1) // 2]) / 2)
 
 
 def _estimate_drift(segments: Sequence[Segment]) -> float:
@@ -56,13 +58,16 @@ class HoldResiduals:
     def __init__(self, channel: ChannelState, fit: SegmentFit) -> None:
         design, segment, min_event = fit.design, fit.segment, compute_min_event(channel)
         self._channel, self.fit = channel, fit
+        self._rise_seconds = channel.own_lag.total_seconds + RISE_COUNT * channel.period_seconds
         self.shift_times = design.times[fit.extras[kalman.SHIFTS] * design.scale**2 > min_event**2]
         ramp = design.columns[:, design.ramp_index] * fit.coefficients[design.ramp_index]
         self._levels = segment.baseline + design.scale * (design.level + fit.residuals + ramp)
         self.steps = ReleaseSteps(channel, fit)
         slopes = 0.0, _estimate_drift(channel.model.segments[-2:])
-        level_range = min(np.ptp(_compute_medians(self._levels - x * design.times)) for x in slopes)
-        self._has_level_changed = bool(len(self.shift_times) or level_range > MAX_LEVEL_RANGE * min_event)
+        ranges = (np.ptp(_compute_medians(self._levels - x * design.times)) for x in slopes)
+        self._has_level_changed = bool(len(self.shift_times)) or all(
+            x > MAX_LEVEL_RANGE * min_event for x in ranges
+        )
         times = np.append(design.times, np.frombuffer(segment.code_times, "<f4"))
         values = np.append(
             fit.residuals * design.scale, np.frombuffer(segment.code_values) - segment.baseline
@@ -72,6 +77,7 @@ class HoldResiduals:
         is_isolated = np.ones(len(times), bool)
         is_isolated[: len(design.times)] = mark_isolated_readings(channel, segment, design.times)
         self._is_isolated = is_isolated[times.argsort()][1:]
+        self._has_isolated_values = bool(self._is_isolated.any())
         self._min_step = max(EVENT_SCORE * math.sqrt(2) * channel.quiet_scale, min_event)
         self._max_median_change = _compute_medians(self._changes).max()
         # By change: the noise of the changes before it. That after the last change follows.
@@ -93,7 +99,7 @@ class HoldResiduals:
 
     def compute_level(self, time: float) -> float:
         """Return the level of the readings nearest to `time`, without the fitted responses."""
-        return float(np.median(self._levels[np.abs(self.fit.design.times - time).argsort()[:MEDIAN_LENGTH]]))
+        return compute_midpoint(self._levels[np.abs(self.fit.design.times - time).argsort()[:MEDIAN_LENGTH]])
 
     def is_steady(self, scale: float) -> bool:
         """Return whether the level is constant, and no noise of this or another hold far exceeds `scale`."""
@@ -102,19 +108,22 @@ class HoldResiduals:
 
     def mark_rises(self, times: FloatArray, starts: FloatArray) -> NDArray[np.bool_]:
         """Mark the `times` at which a response to one of the pulses at `starts` may begin."""
-        seconds = self._channel.own_lag.total_seconds + RISE_COUNT * self._channel.period_seconds
-        return mark_pulses(times, np.column_stack([starts, starts + seconds]))
+        if not len(times):
+            return np.zeros(0, bool)
+        return mark_pulses(times, starts[:, None] + (0.0, self._rise_seconds))
 
     def has_shift(self, start: float) -> bool:
         """Return whether the level shifts with the pulse at `start`. Noise can misplace a small shift."""
-        starts = np.array([start - STEP_SIDE_COUNT * self._channel.period_seconds, start])
-        return bool(self.mark_rises(self.shift_times, starts).any())
+        first, last = start - STEP_SIDE_COUNT * self._channel.period_seconds, start + self._rise_seconds
+        return any(first < x <= last for x in self.shift_times.tolist())
 
     def has_more_values(self, washout: tuple[float, float], is_at_pulse: bool) -> bool:
         """Return whether isolated values, such as timeouts, are rarer in the second half of `washout`.
 
         It is compared with the rise of the pulse that ends it, or else with the rest of the hold.
         """
+        if not self._has_isolated_values:
+            return False
         is_settled = (self._times > sum(washout) / 2) & (self._times < washout[1])
         is_compared = self.mark_rises(self._times, np.array(washout[1:])) if is_at_pulse else ~is_settled
         settled, compared = self._is_isolated[is_settled], self._is_isolated[is_compared]
@@ -143,5 +152,6 @@ class HoldResiduals:
 
     def has_noise_returned(self, start: float) -> bool:
         """Return whether noise far above that of the last readings begins at `start`."""
-        abrupt_times = self._times[self._changes > EVENT_SCORE * math.sqrt(2) * self.get_scale(start)]
-        return bool(self.mark_rises(abrupt_times, np.array([start])).sum() >= MIN_RETURN_COUNT)
+        first, last = self._times.searchsorted([start, start + self._rise_seconds], "right").tolist()
+        limit = EVENT_SCORE * math.sqrt(2) * self.get_scale(start)
+        return sum(x > limit for x in self._changes[first:last].tolist()) >= MIN_RETURN_COUNT

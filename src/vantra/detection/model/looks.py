@@ -6,9 +6,9 @@ from collections.abc import Collection, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 from scipy.special import ndtr
 
+from vantra.detection.arrays import BoolArray, IndexArray, mark_members
 from vantra.detection.channel import CERTAIN_SCORE, VISIBLE_SCORE, ChannelState
 from vantra.detection.evidence import Table
 from vantra.detection.model.design import NO_INDEX
@@ -32,9 +32,6 @@ from vantra.experiment.lag import FloatArray, Lag
 
 # Even on a channel that has shown none, a rare spike is likelier than a response in a part of a pulse.
 PARTIAL_IMITATION_PROBABILITY = 2 * INTERMITTENT_PROBABILITY
-
-BoolArray = NDArray[np.bool_]
-IndexArray = NDArray[np.intp]
 
 
 class History(NamedTuple):
@@ -119,7 +116,7 @@ def pool_spreads(table: LookTable, history: History, assessments: Mapping[int, L
     # If trains do not confirm a response of the mean, its readings may be those of a smaller rise.
     if (is_smaller := sums[:, -1] > CERTAIN_SCORE).any():
         senders = tests["sender"][(tests["failure_count"] > 0) | tests["is_variance"]]
-        is_smaller &= np.isin(tests["sender"], senders)
+        is_smaller &= mark_members(tests["sender"], senders)
         sums[is_smaller, 0] = np.maximum(sums[is_smaller, 0], sums[is_smaller, -1])
     return _summarize_spreads(sums)
 

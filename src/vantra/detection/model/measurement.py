@@ -7,6 +7,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from vantra.detection.arrays import BoolArray, IndexArray, mark_members
 from vantra.detection.channel import CERTAIN_SCORE, VISIBLE_SCORE, ChannelState
 from vantra.detection.evidence import Neighbor
 from vantra.detection.model.competition import fit_competing_responses
@@ -18,9 +19,7 @@ from vantra.detection.model.imitation import (
 )
 from vantra.detection.model.look_assessment import LookAssessment
 from vantra.detection.model.looks import (
-    BoolArray,
     History,
-    IndexArray,
     LookEstimates,
     Spreads,
     assess_tests,
@@ -125,7 +124,7 @@ class _Measurer:
             return
         sizes = np.abs(fit.coefficients * fit.is_selected)[: len(design.looks)] * design.scale
         responding = design.looks["sender"][sensor.is_coarse & (sizes > sensor.quantum)]
-        fractions = np.where(np.isin(np.array(self.senders)[rows], responding), 1.0, fraction)
+        fractions = np.where(mark_members(np.array(self.senders)[rows], responding), 1.0, fraction)
         equations *= fractions[:, None, None, None]
         equations[..., :-1] *= fractions[:, None, None, None]
 
@@ -219,7 +218,7 @@ def isolate_probes(channel: ChannelState, fit: Measurement, history: History) ->
     """
     tests, effects, errors = history.tests, fit.effects.copy(), fit.errors.copy()
     is_visible = (tests["score"] > CERTAIN_SCORE) & ~tests["is_variance"] & np.isfinite(errors[:, 0])
-    is_other = np.isin(fit.rows, fit.rows[is_visible]) & ~is_visible
+    is_other = mark_members(fit.rows, fit.rows[is_visible]) & ~is_visible
     if not is_other.any():
         return fit
     rows, positions = np.unique(fit.rows[is_other], return_index=True)
@@ -231,7 +230,7 @@ def isolate_probes(channel: ChannelState, fit: Measurement, history: History) ->
     for segment_fit in fits:
         design = segment_fit.design
         looks = [x for x, key in enumerate(design.looks[["sender", "probe"]].tolist()) if key in keys]
-        is_kept = np.isin(design.sources, [*looks, ANY_LOOK])
+        is_kept = mark_members(design.sources, [*looks, ANY_LOOK])
         segment_fit.design = design._replace(owners=np.where(is_kept, design.owners, NO_INDEX))
     probes, family = tests["probe"][is_other], fit.family
     lags = np.tile(family.lags[:, None], (len(senders), 1, 1, 1))

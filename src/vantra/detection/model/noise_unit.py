@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy.ndimage import maximum_filter1d
 
+from vantra.detection.arrays import mark_members
 from vantra.detection.channel import VISIBLE_SCORE, ChannelState
 from vantra.detection.model import survey
 from vantra.detection.model.bursts import list_burst_senders
@@ -342,7 +343,7 @@ def _count_reference_readings(channel: ChannelState, fits: Sequence[SegmentFit])
         # Where one neighbor that reports nothing has a response, others are likely to have weaker ones.
         explorers = fit.design.explorers
         has_silent_response = bool(senders) and not explorers["has_log"].any()
-        is_known = np.isin(explorers["sender"], list(senders)) | has_silent_response
+        is_known = mark_members(explorers["sender"], senders) | has_silent_response
         is_known &= explorers["has_log"] | ~explorers["is_unavailable"]
         count += int((~fit.is_exploring[:, is_known].any(axis=1)).sum())
     return count
@@ -355,7 +356,7 @@ def _limit_unit(channel: ChannelState, fits: Sequence[SegmentFit]) -> None:
         noise.reference_unit = noise.unit
     elif noise.reference_unit and noise.unit > MAX_UNIT_RATIO * noise.reference_unit:
         explorers = fits[-1].design.explorers
-        can_hold = not np.isin(
+        can_hold = not mark_members(
             explorers["sender"][explorers["is_unavailable"]], list(channel.model.neighbors)
         ).any()
         if (

@@ -10,14 +10,16 @@ import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
+from vantra.detection.arrays import compute_midpoint
 from vantra.detection.channel import ChannelState
-from vantra.detection.evidence import EXPLORER_DTYPE, PULSE_DTYPE, Segment
+from vantra.detection.evidence import EXPLORER_DTYPE, PULSE_DTYPE, Segment, Table
 from vantra.detection.model.design import compute_median
 from vantra.detection.model.kalman import MEDIAN_DEVIATION
 from vantra.detection.model.noise import estimate_unit
 from vantra.detection.model.regression import SegmentFit
 from vantra.detection.readings.exact_values import list_operating_segments
 from vantra.detection.readings.frequent_values import DOMINANT_FRACTION
+from vantra.experiment.compilation import compile_kernel
 from vantra.experiment.lag import FloatArray
 
 MIN_CHANGE_COUNT = 3
@@ -65,6 +67,10 @@ def _compute_noiseless_scale(channel: ChannelState) -> float:
 
     At the end of a washout, such a channel's changes are far smaller than the misfit of any response.
     """
+    holds = [x.get_readings()[1] for x in channel.model.segments]
+    widest = max(x.max(initial=0.0) - x.min(initial=0.0) for x in holds)
+    if channel.model.noise.unit >= MAX_SCALE_RATIO * MIN_RELATIVE_NOISE * widest:
+        return 0.0  # No smaller range is relevant either.
     narrowest, widest = _compute_ranges(channel)
     size = max([narrowest, *(min(x.size, widest) for x in channel.model.neighbors.values())])
     scale = max(MIN_RELATIVE_NOISE * size, MIN_MISFIT_FRACTION * widest)
@@ -93,31 +99,45 @@ def estimate_scale(channel: ChannelState, changes: FloatArray) -> float:
     return max(_estimate_median_scale(changes), compute_min_scale(channel))
 
 
-def _mark_undisturbed_changes(segment: Segment) -> tuple[FloatArray, NDArray[np.bool_]]:
+@compile_kernel
+def _mark_changes(times: FloatArray, pulses: Table, explorers: Table) -> NDArray[np.bool_]:
+    start, end = -np.inf, np.inf
+    for explorer in explorers:
+        start, end = max(start, explorer.start), min(end, explorer.end)
+    marks, previous_count = np.zeros((4, max(len(times) - 1, 0)), np.bool_), 0
+    for index, time in enumerate(times):
+        edge_count = 0
+        for pulse in pulses:
+            edge_count += int(pulse.start < time) + int(pulse.end < time)
+        if index and edge_count == previous_count:
+            is_held, is_neutral = times[index - 1] > start and time <= end, edge_count % 2 == 0
+            marks[0, index - 1], marks[1, index - 1] = True, is_held
+            marks[2, index - 1], marks[3, index - 1] = is_neutral, is_neutral and is_held
+        previous_count = edge_count
+    return marks
+
+
+def mark_undisturbed_changes(segment: Segment) -> tuple[FloatArray, NDArray[np.bool_]]:
     """Return the changes, and rows of marks: no edge; all neighbors held too; both outside pulses."""
     times, values = segment.get_readings()
-    pulses = np.frombuffer(segment.pulses, PULSE_DTYPE)
-    edges = np.sort(np.concatenate([pulses["start"], pulses["end"]]))
-    changes, is_steady = np.diff(values), np.diff(edges.searchsorted(times)) == 0
-    explorers = np.frombuffer(segment.explorers, EXPLORER_DTYPE)
-    start, end = explorers["start"].max(initial=-np.inf), explorers["end"].min(initial=np.inf)
-    marks = np.array([is_steady, is_steady & (times[:-1] > start) & (times[1:] <= end)])
-    return changes, np.vstack([marks, marks & (edges.searchsorted(times[1:]) % 2 == 0)])
+    pulses, explorers = (
+        np.frombuffer(segment.pulses, PULSE_DTYPE),
+        np.frombuffer(segment.explorers, EXPLORER_DTYPE),
+    )
+    return values[1:] - values[:-1], _mark_changes(times, pulses, explorers)
 
 
 def _list_undisturbed_changes(segment: Segment) -> list[FloatArray]:
-    changes, marks = _mark_undisturbed_changes(segment)
+    changes, marks = mark_undisturbed_changes(segment)
     return [changes[is_marked] for is_marked in marks]
 
 
-def _list_undisturbed_pairs(segment: Segment) -> list[FloatArray]:
-    """Return, for each row of marks, two rows: a marked change, and the next one if it is marked too."""
-    changes, marks = _mark_undisturbed_changes(segment)
-    return [np.array([changes[:-1], changes[1:]])[:, x[:-1] & x[1:]] for x in marks]
-
-
 def _list_pairs(channel: ChannelState) -> list[FloatArray]:
-    return [np.hstack(x) for x in zip(*map(_list_undisturbed_pairs, channel.model.segments), strict=True)]
+    """Return, for each of the first two rows of marks, two rows: the consecutive marked changes."""
+    parts = [mark_undisturbed_changes(x) for x in channel.model.segments]
+    pairs = np.concatenate([(changes[:-1], changes[1:]) for changes, _ in parts], axis=1)
+    marks = np.concatenate([x[:2, :-1] & x[:2, 1:] for _, x in parts], axis=1)
+    return [pairs[:, is_marked] for is_marked in marks]
 
 
 def _has_noise(channel: ChannelState) -> bool:
@@ -149,7 +169,7 @@ def _estimate_decay_scale(channel: ChannelState, min_count: int) -> float:
     """Return the scale of what a decay leaves of the changes; infinite with fewer than `min_count`."""
     scales = (
         _estimate_median_scale(pairs[1] - decay * pairs[0])
-        for pairs in _list_pairs(channel)[:2]
+        for pairs in _list_pairs(channel)
         if pairs.shape[1] >= min_count
         for decay in _DECAYS
     )
@@ -158,7 +178,7 @@ def _estimate_decay_scale(channel: ChannelState, min_count: int) -> float:
 
 def _list_settled_changes(channel: ChannelState, segment: Segment) -> list[FloatArray]:
     """Return the changes `SETTLING_TRIALS` after the last planned move, and those while all loops held."""
-    times, (changes, marks) = segment.get_readings()[0][:-1], _mark_undisturbed_changes(segment)
+    times, (changes, marks) = segment.get_readings()[0][:-1], mark_undisturbed_changes(segment)
     starts = np.frombuffer(segment.explorers, EXPLORER_DTYPE)["start"]
     moves = np.sort([*segment.transient_starts, *starts, *np.frombuffer(segment.pulses, PULSE_DTYPE)["end"]])
     elapsed = times - moves[moves.searchsorted(times, side="right") - 1]
@@ -233,19 +253,20 @@ def has_gain_changed(channel: ChannelState, newest_fit: SegmentFit | None) -> bo
     responses raise the changes and a level near 0 alike, so it must also remain in that hold's residuals.
     """
     parts = [
-        (*_mark_undisturbed_changes(x), x.baseline + x.get_readings()[1][1:]) for x in channel.model.segments
+        (*mark_undisturbed_changes(x), x.baseline + x.get_readings()[1][1:]) for x in channel.model.segments
     ]
-    changes, marks, levels = map(np.hstack, zip(*parts, strict=True))
+    changes, marks, levels = (np.concatenate(x, axis=-1) for x in zip(*parts, strict=True))
     changes, levels = np.array([changes, levels])[:, marks[0] & (changes != 0)]
     table = np.abs([changes, levels])
-    if table.shape[1] < 2 * MIN_GAIN_CHANGE_COUNT or not _has_noise(channel):
+    if table.shape[1] < 2 * MIN_GAIN_CHANGE_COUNT:
         return False
     index = _find_scale_change(table[0])
-    older, newer = (np.median(x, axis=1) + 1e-300 for x in np.hsplit(table, [index]))
+    older, newer = ([compute_midpoint(x) + 1e-300 for x in y] for y in (table[:, :index], table[:, index:]))
     noise_change, level_change = np.log(newer) - np.log(older)
     if (
         abs(noise_change) < math.log(MIN_GAIN_RATIO)
         or abs(level_change - noise_change) > abs(noise_change) / 3
+        or not _has_noise(channel)
     ):
         return False
     # A transient that decays to a level near 0 shrinks both too, but it does not reverse its direction.

@@ -3,11 +3,13 @@
 Such a response falls during a washout, rises with the next pulse, and stays on after that pulse.
 """
 
+import bisect
 import functools
 import math
 
 import numpy as np
 
+from vantra.detection.arrays import BoolArray
 from vantra.detection.channel import ChannelState
 from vantra.detection.evidence import WashoutLooks
 from vantra.detection.model.probe_shape import compute_shape_responses
@@ -29,22 +31,29 @@ def _compute_bounds(channel: ChannelState, scores: FloatArray, information: Floa
     return np.asarray((np.abs(scores) + margin * np.sqrt(information)) / information)
 
 
-def _has_step(channel: ChannelState, scores: FloatArray, information: FloatArray, min_score: float) -> bool:
+def _mark_steps(
+    channel: ChannelState, scores: FloatArray, information: FloatArray, min_score: float
+) -> BoolArray:
     """On a coarse sensor, any drift across a quantum is a step, so only the fit's level shifts count."""
     is_possible = _compute_bounds(channel, scores, information) > channel.min_effect
     is_possible &= not channel.model.sensor.is_coarse
-    return bool((is_possible & (scores**2 > min_score**2 * information)).any())
+    return np.asarray(is_possible & (scores**2 > min_score**2 * information))
 
 
 def has_rise(channel: ChannelState, looks: WashoutLooks) -> bool:
     """Return whether the pulses after washouts together show a rise that may reach `min_effect`."""
-    return _has_step(channel, np.array(looks.rise_scores), np.array(looks.rise_information), MIN_RISE_SCORE)
+    return any(
+        _mark_steps(channel, np.array(looks.rise_scores), np.array(looks.rise_information), MIN_RISE_SCORE)
+    )
 
 
 def compute_rise_bound(channel: ChannelState, looks: WashoutLooks) -> float:
     """Return the smallest response that the pulses after washouts exclude; infinite without any."""
-    bounds = _compute_bounds(channel, np.array(looks.rise_scores), np.array(looks.rise_information))
-    return float(bounds.max()) if len(bounds) else math.inf
+    if not looks.rise_scores:
+        return math.inf
+    return float(
+        _compute_bounds(channel, np.array(looks.rise_scores), np.array(looks.rise_information)).max()
+    )
 
 
 class ReleaseSteps:
@@ -74,15 +83,24 @@ class ReleaseSteps:
         scores, information = self._compute_products(self._build_falls(self._fall_times))
         return scores, information.diagonal().clip(min=1e-12 / self._fit.design.scale**2)
 
+    @functools.cached_property
+    def _fall_columns(self) -> tuple[list[float], list[bool], list[float]]:
+        """The times of the falls, whether each is a step, and the size that it excludes."""
+        is_step = _mark_steps(self._channel, *self._falls, MIN_FALL_SCORE)
+        return (
+            self._fall_times.tolist(),
+            is_step.tolist(),
+            _compute_bounds(self._channel, *self._falls).tolist(),
+        )
+
     def measure_fall(self, start: float, end: float) -> tuple[bool, float]:
         """Return whether the level may step by `min_effect` from `start` to `end`, and the excluded size."""
-        is_inside = (self._fall_times > start) & (self._fall_times <= end)
-        scores, information = (x[is_inside] for x in self._falls)
-        bound = _compute_bounds(self._channel, scores, information).max() if is_inside.any() else math.inf
-        return _has_step(self._channel, scores, information, MIN_FALL_SCORE), float(bound)
+        times, is_step, bounds = self._fall_columns
+        inside = slice(bisect.bisect(times, start), bisect.bisect(times, end))
+        return any(is_step[inside]), max(bounds[inside], default=math.inf)
 
-    def add_rise(self, looks: WashoutLooks, edges: FloatArray) -> None:
-        """Add the response to the pulses `edges`. The likeliest fall before them is a nuisance term."""
+    def measure_rise(self, edges: FloatArray) -> tuple[FloatArray, FloatArray]:
+        """Return the scores and the information of the pulses `edges`, given the likeliest earlier fall."""
         lag, (fall_scores, fall_information) = self._channel.own_lag, self._falls
         shapes = np.tile([lag.time_constant, lag.delay], (len(RELEASE_TRIALS), 2)).astype(float)
         shapes[:, -1] += RELEASE_TRIALS * self._channel.trial_seconds
@@ -97,5 +115,4 @@ class ReleaseSteps:
             slopes = matrix[-1] / matrix[-1, -1]
             scores, information = scores - slopes * scores[-1], information - slopes * matrix[-1]
         information = information[:count].clip(min=1e-12 / self._fit.design.scale**2)
-        looks.rise_scores = np.add(looks.rise_scores or 0.0, scores[:count]).tolist()
-        looks.rise_information = np.add(looks.rise_information or 0.0, information).tolist()
+        return scores[:count], information

@@ -4,6 +4,8 @@ A deflection is the size to exclude, in standard errors. A response is excluded 
 below that size by a margin of standard errors.
 """
 
+import functools
+
 import numpy as np
 from scipy.special import ndtri
 
@@ -28,6 +30,7 @@ PASS_MARGIN = 1.5
 _ADDED = np.geomspace(1.5, 24.0, 16)[:, None]
 
 
+@functools.cache
 def compute_first_margin(miss_rate: float) -> float:
     return float(-ndtri(FIRST_MISS_SHARE * miss_rate))
 

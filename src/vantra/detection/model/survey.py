@@ -6,6 +6,7 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
+from vantra.detection.arrays import mark_members
 from vantra.detection.evidence import LogKey, ParameterLog, Table
 from vantra.detection.model.curve_search import CurveStart
 from vantra.detection.model.curves import RAMP, STEP, evaluate_terms, filter_trials
@@ -189,7 +190,7 @@ def estimate_hidden_variances(survey: bytes, subtracted: Sequence[LogKey], unit:
     Each estimate is nearly unbiased, and so often negative. Only their sum is of use.
     """
     table = np.frombuffer(survey, SURVEY_DTYPE)
-    table = table[~np.isin(table["key"], _encode_keys(subtracted)) & (table["weight"] > 0)]
+    table = table[~mark_members(table["key"], _encode_keys(subtracted)) & (table["weight"] > 0)]
     explained, expected, counts = _explain_changes(table)
     senders, indexes = np.unique(table["key"] >> 32, return_inverse=True)
     variances, errors = (

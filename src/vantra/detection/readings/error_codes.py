@@ -14,6 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy.special import gammainc
 
+from vantra.detection.arrays import mark_members
 from vantra.detection.model.kalman import MEDIAN_DEVIATION
 from vantra.detection.readings.sensor import BOUNDS, MIN_SPONTANEOUS_COUNT, Sensor
 from vantra.experiment.lag import FloatArray
@@ -142,7 +143,10 @@ def _count_cluster_runs(
     is_marked, is_known = (
         np.concatenate([hold.mark_value(x[:, None]).any(axis=0) for hold in holds]) for x in (cluster, known)
     )
-    values, is_newest = np.concatenate([hold.values for hold in holds]), np.isin(holds[-1].values, cluster)
+    values, is_newest = (
+        np.concatenate([hold.values for hold in holds]),
+        mark_members(holds[-1].values, cluster),
+    )
     others, is_frequent = values[~is_marked & ~is_known], is_newest.mean() > FREQUENT_FRACTION
     if len(others) < MIN_OPERATING_COUNT or not (usual_change := float(np.median(np.abs(np.diff(others))))):
         return None
@@ -152,12 +156,12 @@ def _count_cluster_runs(
     # A real level carries the channel's noise, and a real spike varies in its size.
     width = float(np.ptp(cluster) + np.diff(np.unique(others)).min())
     probability = math.erf(MEDIAN_DEVIATION * width / usual_change / 2) ** (is_marked.sum() - 1)
-    is_exact = probability < MAX_CLUSTER_PROBABILITY or np.isin(cluster, known).any()
+    is_exact = probability < MAX_CLUSTER_PROBABILITY or mark_members(cluster, known).any()
     is_narrow = width < MAX_RELATIVE_WIDTH * gap
     if is_frequent:
         # It is the idle value if it is a natural bound, or if pulses may have caused the other readings.
         is_bound = any(bound in cluster for bound, _ in BOUNDS)
-        is_other = ~is_newest & ~np.isin(holds[-1].values, known)
+        is_other = ~is_newest & ~mark_members(holds[-1].values, known)
         count = _count_unmatched_runs(is_other, causes.pulses) * (not is_bound)
         # Several values may be the operating range of a quantized sensor, beside its noisier spikes.
         is_code = (is_narrow and len(cluster) <= 2) or (is_exact and len(cluster) == 1)
@@ -203,7 +207,7 @@ def update_isolated_values(
 
 def mark_unusable_readings(sensor: Sensor, values: FloatArray, causes: Causes) -> NDArray[np.bool_]:
     """Mark the error codes, and each pulse whose response one of them may be, so that it clears nothing."""
-    is_unusable, pulses = np.isin(values, sensor.list_error_codes()), causes.pulses
+    is_unusable, pulses = mark_members(values, sensor.list_error_codes()), causes.pulses
     for start, end, _ in pulses[_match_runs(list_runs(is_unusable), pulses).any(axis=0)].tolist():
         is_unusable[start:end] = True
     return is_unusable

@@ -8,6 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from vantra.detection.arrays import mark_members
 from vantra.detection.channel import ChannelState
 from vantra.detection.evidence import EXPLORER_DTYPE, MIN_READING_COUNT, PULSE_DTYPE, Segment
 from vantra.detection.model import events
@@ -18,7 +19,7 @@ from vantra.detection.model.spread import NEUTRAL_FRACTION
 from vantra.detection.readings import error_codes
 from vantra.detection.readings.coarse_codes import find_coarse_codes
 from vantra.detection.readings.error_codes import Causes, HoldValues
-from vantra.detection.readings.frequent_values import find_frequent_values
+from vantra.detection.readings.frequent_values import find_frequent_values, has_repeats
 from vantra.detection.readings.phases import CompletedPush
 from vantra.detection.readings.sensor import MIN_SPONTANEOUS_COUNT
 from vantra.experiment.lag import FloatArray
@@ -82,6 +83,8 @@ def list_operating_segments(channel: ChannelState) -> list[Segment]:
 
 def mark_isolated_readings(channel: ChannelState, segment: Segment, times: FloatArray) -> NDArray[np.bool_]:
     """Mark those of the segment's `times` at which it has an isolated value."""
+    if not channel.model.sensor.isolated_values:
+        return np.zeros(len(times), bool)
     is_isolated = _mark_values(segment, channel.model.sensor.isolated_values)
     return np.asarray(is_isolated[segment.get_readings()[0].searchsorted(times)])
 
@@ -105,7 +108,7 @@ def _drop_codes(segment: Segment, codes: Iterable[float]) -> Segment:
 
 def _restore_codes(segment: Segment, restored_codes: Sequence[float]) -> Segment:
     (times, values), (code_times, codes) = segment.get_readings(), segment.get_codes()
-    is_code = ~np.isin(codes, restored_codes)
+    is_code = ~mark_members(codes, restored_codes)
     times = np.append(times, code_times[~is_code])
     values = np.append(values, codes[~is_code] - segment.baseline)
     stored_times, stored_values = (x[times.argsort()].astype("<f4").tobytes() for x in (times, values))
@@ -119,7 +122,7 @@ def _list_occurrences(channel: ChannelState, values: Sequence[float]) -> list[ev
     for segment in channel.model.segments if values else ():
         code_times, codes = segment.get_codes()
         times = np.append(code_times, segment.get_readings()[0])
-        is_value = np.append(np.isin(codes, values), _mark_values(segment, values))
+        is_value = np.append(mark_members(codes, values), _mark_values(segment, values))
         history.append(events.Events(segment, np.sort(times), is_value[times.argsort()]))
     return history
 
@@ -248,11 +251,15 @@ def _mark_neutral_times(times: FloatArray, starts: FloatArray, ends: FloatArray)
 def _learn_frequent_values(
     channel: ChannelState, values: FloatArray, is_neutral: NDArray[np.bool_], phases: NDArray[np.intp]
 ) -> None:
+    if not has_repeats(values) and not any(
+        has_repeats(_load_values(x).values) for x in channel.model.segments
+    ):
+        return
     sensor, holds = channel.model.sensor, [(HoldValues(values), is_neutral)]
     for segment in channel.model.segments:
         pulses, times = np.frombuffer(segment.pulses, PULSE_DTYPE), segment.get_readings()[0]
         holds.append((_load_values(segment), _mark_neutral_times(times, pulses["start"], pulses["end"])))
-    known, is_unknown = sensor.isolated_values, ~np.isin(values, sensor.list_error_codes())
+    known, is_unknown = sensor.isolated_values, ~mark_members(values, sensor.list_error_codes())
     coarse_codes = find_coarse_codes(
         values[is_unknown], is_neutral[is_unknown], phases[is_unknown], sensor.quantum
     )
@@ -315,4 +322,4 @@ def ingest_exact_values(
     )
     if (codes := sensor.list_error_codes()) != previous_codes:
         _drop_stored_codes(channel)
-    return ~np.isin(values, codes)
+    return ~mark_members(values, codes)

@@ -10,6 +10,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from vantra.detection.arrays import compute_midpoint
 from vantra.detection.readings.error_codes import FREQUENT_FRACTION, MIN_GAP, HoldValues, list_runs
 from vantra.experiment.lag import FloatArray
 
@@ -40,7 +41,7 @@ def _measure_noise(values: FloatArray) -> _Noise | None:
     if len(changes) < max(MIN_NOISE_COUNT, MIN_CHANGE_FRACTION * len(values)):
         return None
     # Twice the lower quartile is about the median, even if half of the changes are those of error codes.
-    change, level = 2 * float(np.quantile(np.abs(changes), 0.25)), float(np.median(values))
+    change, level = 2 * float(np.quantile(np.abs(changes), 0.25)), compute_midpoint(values)
     nearby, counts = np.unique(values[np.abs(values - level) <= change], return_counts=True)
     if len(nearby) < MIN_LEVEL_COUNT or np.diff(changes > 0).mean() < MIN_REVERSAL_FRACTION:
         return None
@@ -65,6 +66,12 @@ def _list_exact_values(holds: Sequence[tuple[HoldValues, NDArray[np.bool_]]]) ->
     return list(distinct[is_exact].tolist())
 
 
+def has_repeats(values: FloatArray) -> bool:
+    """Return whether a value occurs `MIN_REPEAT_COUNT` times."""
+    ordered = np.sort(values)
+    return bool(np.count_nonzero(ordered[MIN_REPEAT_COUNT - 1 :] == ordered[: 1 - MIN_REPEAT_COUNT]))
+
+
 def _compute_share(is_marked: NDArray[np.bool_], is_neutral: NDArray[np.bool_]) -> float:
     """Return the marked fraction of all readings, or of those at neutral if that is less."""
     return min(float(x.mean()) for x in (is_marked, is_marked[is_neutral]) if len(x))
@@ -79,11 +86,10 @@ def find_frequent_values(
     """
     frequent, list_exact_values = dict[float, bool](), functools.cache(lambda: _list_exact_values(holds))
     for hold, is_neutral in holds:
-        distinct, counts = np.unique(hold.values, return_counts=True)
-        if counts.max(initial=0) < MIN_REPEAT_COUNT:
+        if not has_repeats(hold.values):
             continue
         # A single run is a stuck sensor, or a trip that lasts.
-        exact_values = np.intersect1d(distinct, [*list_exact_values(), *known_values]).tolist()
+        exact_values = np.intersect1d(hold.values, [*list_exact_values(), *known_values]).tolist()
         found = [x for x in exact_values if len(list_runs(hold.values == x)) > 1]
         is_found = np.isin(hold.values, found)
         if (share := _compute_share(is_found, is_neutral)) > MIN_SHARE:

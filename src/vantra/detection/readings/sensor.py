@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy.special import ndtr
 
+from vantra.detection.arrays import compute_midpoint, mark_members
 from vantra.experiment.lag import FloatArray
 
 # A run of equal readings is stuck if noise produces it with less than this probability.
@@ -106,7 +107,7 @@ def update_dead_band(sensor: Sensor, values: FloatArray) -> None:
     sensor.min_change = min(sensor.min_change or math.inf, float(sizes.min()))
     if not sensor.has_dead_band:
         return
-    if 2 * len(sizes) > len(values) and MIN_CHANGE_RATIO * sizes.min() < np.median(sizes):
+    if 2 * len(sizes) > len(values) and MIN_CHANGE_RATIO * sizes.min() < compute_midpoint(sizes):
         sensor.has_dead_band, sensor.quantum = False, 0.0
     else:
         assume_dead_band(sensor)
@@ -114,7 +115,7 @@ def update_dead_band(sensor: Sensor, values: FloatArray) -> None:
 
 def update_resolution(sensor: Sensor, values: FloatArray) -> None:
     """Learn the quantum from finite `values` that repeat and lie on a lattice, and the idle value."""
-    operating = values[~np.isin(values, list(sensor.isolated_values))]
+    operating = values[~mark_members(values, sensor.isolated_values)]
     if sensor.has_dead_band or not len(distinct := np.unique(operating)):
         return
     gaps = distinct[1:] - distinct[:-1]
@@ -123,7 +124,7 @@ def update_resolution(sensor: Sensor, values: FloatArray) -> None:
     if sensor.quantum and len(gaps) > 3:
         multiples = gaps / sensor.quantum
         # The gaps of continuous readings are a quarter of a quantum from a multiple, or far below the first.
-        if np.median(np.abs(multiples - np.rint(multiples).clip(min=1))) > 1 / 8:
+        if compute_midpoint(np.abs(multiples - np.rint(multiples).clip(min=1))) > 1 / 8:
             sensor.quantum, sensor.dither = 0.0, 0.0
     if len(gaps) < 1 or len(gaps) + 3 > len(values):
         return

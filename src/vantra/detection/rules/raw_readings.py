@@ -15,9 +15,9 @@ import numpy as np
 from msgspec.structs import replace
 from scipy.special import ndtri
 
+from vantra.detection.arrays import BoolArray, IndexArray
 from vantra.detection.channel import CERTAIN_SCORE, VISIBLE_SCORE, ChannelState
 from vantra.detection.evidence import Neighbor, RawResponse, Table
-from vantra.detection.model.looks import BoolArray, IndexArray
 from vantra.detection.model.measurement import SUSPECT_SCORE
 from vantra.detection.model.raw_views import HORIZON_TRIALS, RAMP_TRIALS, RawRegression, RawSize, RawView
 from vantra.detection.model.regression import SegmentFit

@@ -7,11 +7,11 @@ from typing import NamedTuple
 import numpy as np
 from scipy.ndimage import maximum_filter1d
 
+from vantra.detection.arrays import BoolArray
 from vantra.detection.channel import VISIBLE_SCORE, ChannelState
 from vantra.detection.model import kalman
 from vantra.detection.model.design import compute_median
 from vantra.detection.model.events import mark_pulses
-from vantra.detection.model.looks import BoolArray
 from vantra.detection.model.raw_views import RawHold, unwrap_counter
 from vantra.detection.model.regression import SegmentFit
 from vantra.experiment.lag import FloatArray

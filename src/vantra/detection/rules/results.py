@@ -2,7 +2,8 @@
 
 import numpy as np
 
-from vantra.detection.model.looks import BoolArray, History
+from vantra.detection.arrays import BoolArray
+from vantra.detection.model.looks import History
 from vantra.detection.rules.interface import (
     ALL_RANGES,
     MIN_DEFICIT,

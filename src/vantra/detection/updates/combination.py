@@ -5,9 +5,10 @@ from collections.abc import Mapping, Sequence
 
 import numpy as np
 
+from vantra.detection.arrays import BoolArray, IndexArray
 from vantra.detection.channel import VISIBLE_SCORE, ChannelState
 from vantra.detection.evidence import Neighbor, PairEvidence, RawResponse, Table
-from vantra.detection.model.looks import BoolArray, History, IndexArray
+from vantra.detection.model.looks import History
 from vantra.detection.model.screening import compute_first_deficit
 from vantra.detection.rules import calibration, delay, event_rate, mean, recurrence, variance
 from vantra.detection.rules.interface import (

@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from vantra.detection.arrays import BoolArray, IndexArray, mark_members
 from vantra.detection.channel import CERTAIN_SCORE, VISIBLE_SCORE, ChannelState
 from vantra.detection.evidence import Neighbor, ObservedResponse, PairEvidence, Table
 from vantra.detection.model.coincidences import measure_coincidences
@@ -18,7 +19,7 @@ from vantra.detection.model.events import SIGNIFICANT_SCORE
 from vantra.detection.model.exclusions import UNEXPLAINED_SCORE, UNIT_VARIANCE, measure_exclusions
 from vantra.detection.model.fitting import update_fit
 from vantra.detection.model.look_assessment import MAX_REFERENCE_COUNT
-from vantra.detection.model.looks import BoolArray, History, IndexArray
+from vantra.detection.model.looks import History
 from vantra.detection.model.measurement import (
     LAG_PENALTY,
     SUSPECT_SCORE,
@@ -91,7 +92,7 @@ def _update_tests_once(
     """The decisions start from the `previous` tests, because an earlier pass had a wrong model."""
     fit = update_fit(channel, senders)
     if fit.senders and fit.segment_fits:
-        indexes = _mark_senders(context, channel.tests, fit.senders).nonzero()[0]
+        indexes = mark_members(channel.tests["sender"], fit.senders).nonzero()[0]
         history = _load_history(context, channel, indexes)
         for name in ("cleared", "first_deflection", "error", "rule_id", "deficit", "raw_bound"):
             history.tests[name] = previous[name][indexes]
@@ -185,13 +186,6 @@ def _await_earlier_responses(
     return windows
 
 
-def _mark_senders(context: PairContext, tests: Table, senders: list[int]) -> BoolArray:
-    """Mark the `tests` of `senders`, in a fraction of the time of `np.isin`."""
-    is_marked = np.zeros(len(context.pairs), bool)
-    is_marked[senders] = True
-    return np.asarray(is_marked[tests["sender"]])
-
-
 def _is_stored(channel: ChannelState, sender: int, time: float) -> bool:
     return any(
         0 <= time + 1 - x.start <= x.get_readings()[0][-1] and sender in x.list_measured_senders()
@@ -230,7 +224,7 @@ def _load_history(context: PairContext, channel: ChannelState, indexes: IndexArr
     confirmed = [
         x for x, y in channel.model.neighbors.items() if y.is_confirmed and context.pairs[x].is_confirmed
     ]
-    is_confirmed = _mark_senders(context, tests, confirmed)
+    is_confirmed = mark_members(tests["sender"], confirmed)
     released = [positions[x] for x in context.released_tests if x in positions]
     return History(tests, effects, times, is_confirmed, is_measured[tests["sender"]], former_tests, released)
 

@@ -7,13 +7,14 @@ from typing import TypeVar
 import numpy as np
 from msgspec.structs import astuple
 
+from vantra.detection.arrays import BoolArray, mark_members
 from vantra.detection.channel import CERTAIN_SCORE, VISIBLE_SCORE, ChannelState
 from vantra.detection.evidence import Estimate, Neighbor, Table
 from vantra.detection.model.coincidences import Coincidences
 from vantra.detection.model.event_rates import count_excluded_delays
 from vantra.detection.model.events import MAX_COINCIDENCE_SCORE, SIGNIFICANT_SCORE
 from vantra.detection.model.irregular import Irregularity, ProbeAnalysis
-from vantra.detection.model.looks import BoolArray, History
+from vantra.detection.model.looks import History
 from vantra.detection.model.measurement import SUSPECT_SCORE, Measurement
 from vantra.detection.model.regression import SegmentFit
 from vantra.detection.model.screening import compute_first_deficit
@@ -121,7 +122,7 @@ def _mark_probes(tests: Table, probes: Mapping[int, Collection[int]]) -> BoolArr
     is_marked = np.zeros(len(tests), bool)
     for sender, indexes in probes.items():
         if indexes:
-            is_marked |= (tests["sender"] == sender) & np.isin(tests["probe"], list(indexes))
+            is_marked |= (tests["sender"] == sender) & mark_members(tests["probe"], indexes)
     return is_marked
 
 
@@ -144,7 +145,7 @@ def write_irregularities(
     for sender in tests["sender"][was_unfinished].tolist():
         neighbors[sender].unfinished_probes = []
     is_visible, is_open = tests["score"] > VISIBLE_SCORE, tests["deficit"] > 0
-    is_other_probe = is_open & ~is_visible & np.isin(fit.rows, fit.rows[is_visible | is_known])
+    is_other_probe = is_open & ~is_visible & mark_members(fit.rows, fit.rows[is_visible | is_known])
     has_other_lag = (np.abs(fit.effects) / fit.errors).max(axis=1) > SUSPECT_SCORE
     is_unexplained = (
         is_open & (coincidences.residual_scores > SIGNIFICANT_SCORE) | is_other_probe & has_other_lag
@@ -163,7 +164,7 @@ def write_irregularities(
         if not (analysis := ProbeAnalysis(channel, fits, coincidences.history, sender, probe)).fits:
             continue
         is_other = (tests["sender"] == sender) & (tests["probe"] != probe) & (tests["score"] > CERTAIN_SCORE)
-        is_other &= ~np.isin(tests["probe"], list(analysis.neighbor.shapes)) & ~tests["is_variance"]
+        is_other &= ~mark_members(tests["probe"], analysis.neighbor.shapes) & ~tests["is_variance"]
         if analysis.known and not history.tests["is_variance"][test]:
             effect = history.tests["effect"][test]
         elif tests["is_variance"][test] or not is_visible[test]:

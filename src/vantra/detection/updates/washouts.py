@@ -1,11 +1,12 @@
 """Record the washouts that a hold supplies, and withdraw the tests that the release rule keeps open."""
 
 import math
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Mapping
 
 import numpy as np
 from numpy.typing import NDArray
 
+from vantra.detection.arrays import mark_members
 from vantra.detection.channel import VISIBLE_SCORE, ChannelState
 from vantra.detection.evidence import Neighbor, PairEvidence, Washout, WashoutLooks
 from vantra.detection.ledger import Ledger
@@ -79,8 +80,11 @@ def _update_calm_scale(ledger: Ledger, index: int) -> bool:
     return bool(scales) != was_known
 
 
-def _may_keep_values(channel: ChannelState, sender: int, probes: Iterable[int], seconds: float) -> bool:
-    """Return whether a full probe may keep isolated values frequent during a washout of `seconds`."""
+def _may_keep_values(channel: ChannelState, sender: int, probe: int | None, seconds: float) -> bool:
+    """Return whether `probe`, or any full one, may keep isolated values frequent for `seconds`."""
+    if not channel.model.sensor.isolated_values:
+        return False
+    probes = channel.tests["probe"][channel.tests["sender"] == sender].tolist() if probe is None else [probe]
     max_release = max(seconds - SETTLED_COUNT * channel.period_seconds, 0.0)
     keys = ((sender, x) for x in probes if channel.get_probe_factor(sender, x) == 1)
     return any(is_rate_release_possible(channel, key, max_release) for key in keys)
@@ -97,10 +101,10 @@ def _record_looks(
     """Add the looks at `sender`, whose hold began at `start` and whose washout takes `seconds`."""
     fit, keys = residuals.fit, residuals.fit.design.looks
     starts = list_edges(fit.segment, sender)[:, 0]
-    washout.onset_count += int((~residuals.mark_rises(residuals.onset_times, starts)).sum())
-    washout.shift_count += int((~residuals.mark_rises(residuals.shift_times, starts)).sum())
+    washout.onset_count += residuals.mark_rises(residuals.onset_times, starts).tolist().count(False)
+    washout.shift_count += residuals.mark_rises(residuals.shift_times, starts).tolist().count(False)
     washout.reading_count += len(fit.design.times)
-    for probe in sorted(set(keys["probe"][(keys["sender"] == sender) & keys["is_valid"]].tolist())):
+    for probe in sorted({y for x, y, is_valid in keys.tolist() if x == sender and is_valid}):
         if channel.get_probe_factor(sender, probe) > 1:
             continue
         looks = washout.looks.setdefault(probe, WashoutLooks())
@@ -121,13 +125,15 @@ def _record_looks(
             has_response |= residuals.has_more_values((start, rise), is_at_pulse=True)
             looks.count, looks.response_count = looks.count + 1, looks.response_count + has_response
             looks.washout_seconds = min(looks.washout_seconds, rise - start)
-            residuals.steps.add_rise(looks, edges)
+            scores, information = residuals.steps.measure_rise(edges)
+            looks.rise_scores = np.add(looks.rise_scores or 0.0, scores).tolist()
+            looks.rise_information = np.add(looks.rise_information or 0.0, information).tolist()
             looks.has_rise = looks.count < MAX_RISE_LOOK_COUNT and has_rise(channel, looks)
             if has_response:
                 release_seconds = residuals.find_last_change(float(starts[0])) - start
                 washout.release_seconds = max(washout.release_seconds, release_seconds)
             looks.calm_scales += [scale] * has_returned
-            looks.is_rate_release_possible = _may_keep_values(channel, sender, [probe], rise - start)
+            looks.is_rate_release_possible = _may_keep_values(channel, sender, probe, rise - start)
 
 
 def record_washouts(
@@ -171,14 +177,13 @@ def record_washouts(
         spans = [(x, y) for x, y in zip(bounds[::2], bounds[1::2], strict=True) if y - x >= seconds]
         if spans and (scale := residuals.get_scale(spans[0][1])) < math.inf:
             weight = 1.0 if sender in measured else UNREPORTED_WEIGHT
-            probes = channel.tests["probe"][channel.tests["sender"] == sender].tolist()
             settled_at = spans[0][1] - SETTLED_COUNT * channel.period_seconds
             has_fall, bound = residuals.steps.measure_fall(spans[0][0], settled_at)
             if (
                 residuals.is_steady(scale)
                 and not has_fall
                 and not residuals.has_more_values(spans[0], is_at_pulse=False)
-                and not _may_keep_values(channel, sender, probes, spans[0][1] - spans[0][0])
+                and not _may_keep_values(channel, sender, None, spans[0][1] - spans[0][0])
             ):
                 washout.steady_bound = min(washout.steady_bound, bound)
                 washout.steady_levels.append(residuals.compute_level(time := (settled_at + spans[0][1]) / 2))
@@ -313,7 +318,7 @@ def request_washouts(ledger: Ledger, is_cleared: NDArray[np.bool_]) -> NDArray[n
     bounds: dict[int, dict[str, Bound]] = {x: {} for x in senders}
     for index, channel in enumerate(ledger.channels if senders else ()):
         if _is_unit_in_doubt(ledger, index):
-            rows = np.isin(channel.tests["sender"], senders).nonzero()[0]
+            rows = mark_members(channel.tests["sender"], senders).nonzero()[0]
             is_waiting[channel.tests["sender"][rows]] = True
             # One of them keeps a request, so that they are decided even if the other pair is abandoned.
             open_tests(channel, rows[:1])
