@@ -1,6 +1,7 @@
 """The fleet in force, as every node sees it."""
 
 import asyncio
+from collections import deque
 from contextlib import aclosing
 from weakref import WeakValueDictionary
 
@@ -8,6 +9,7 @@ from vantra.coordinator.audit import AuditLog
 from vantra.coordinator.fleet_requests import FleetRequests
 from vantra.coordinator.fleet_version import FleetVersion
 from vantra.coordinator.tasks import Observable, RunBlocking, run_inline
+from vantra.fleet.layered_dict import MIN_LAYERED_SIZE
 from vantra.fleet.model import Fleet
 from vantra.fleet.topology import Topology
 from vantra.protocol.fleets import PendingChanges
@@ -20,6 +22,11 @@ from vantra.store.interface import Compare, Store, StoreError
 from vantra.store.mirror import CORRUPT_RETRY_SECONDS, RETRY_SECONDS, follow_prefix
 
 __all__ = ["FleetRegistry", "FleetVersion"]
+
+CHECKPOINT_INTERVAL = 256  # Versions.
+CHECKPOINT_COUNT = 8
+# Applying this many changed loops takes about a millisecond, which is less than the handover to a thread.
+MAX_INLINE_LOOP_COUNT = 16
 
 
 class FleetRegistry(Observable[[]]):
@@ -35,6 +42,7 @@ class FleetRegistry(Observable[[]]):
         self._store = store
         self._run_blocking = run_blocking
         self._versions = WeakValueDictionary({0: self._empty})
+        self._checkpoints = deque[FleetVersion](maxlen=CHECKPOINT_COUNT)
         self._load_lock = asyncio.Lock()
         self._is_loaded = asyncio.Event()
 
@@ -71,6 +79,7 @@ class FleetRegistry(Observable[[]]):
         if guard.revision > self.guard.revision:
             previous, self.current, self.guard = self.current, fleet, guard
             if previous is not fleet:
+                self._retain_checkpoint(fleet)
                 self._notify_listeners()
         return fleet
 
@@ -78,6 +87,12 @@ class FleetRegistry(Observable[[]]):
         # It stays in memory, because the next round is often planned for a version between it and `current`.
         self._older = await self._load_version(version)
         return self._older
+
+    def _retain_checkpoint(self, fleet: FleetVersion) -> None:
+        """Rounds arrive with older versions. Without an earlier one, each would load a whole snapshot."""
+        is_due = not self._checkpoints or fleet.version >= self._checkpoints[-1].version + CHECKPOINT_INTERVAL
+        if is_due and len(fleet.topology.loops) >= MIN_LAYERED_SIZE:
+            self._checkpoints.append(fleet)
 
     async def _load_version(self, version: int) -> FleetVersion:
         if (fleet := self._versions.get(version)) is None:
@@ -87,16 +102,21 @@ class FleetRegistry(Observable[[]]):
         return fleet
 
     async def _build_version(self, version: int) -> FleetVersion:
-        """Start from an earlier version in memory, if its deltas are still stored."""
-        base = self.current if self.current.version < version else self._older
-        deltas = (
-            await self.repository.load_deltas(base.version, version) if 0 < base.version < version else None
-        )
+        """Start from the last earlier version in memory, if its deltas are still stored."""
+        base = self.current
+        if base.version > version:
+            earlier_versions = (x for x in self._versions.values() if x.version < version)
+            base = max(earlier_versions, key=lambda x: x.version, default=self._empty)
+        deltas = await self.repository.load_deltas(base.version, version) if base.version else None
         if deltas is None:
             record, deltas = await self.repository.load_snapshot(version)
             base_version = deltas[0].previous_version if deltas else version
             base = await self._run_blocking(FleetVersion, base_version, record)
-        return await self._run_blocking(base.apply_deltas, deltas)
+        if sum(len(x.patch.loops) for x in deltas) > MAX_INLINE_LOOP_COUNT or any(
+            x.patch.settings for x in deltas
+        ):
+            return await self._run_blocking(base.apply_deltas, deltas)
+        return base.apply_deltas(deltas)
 
     async def load_pending_changes(self) -> PendingChanges:
         return await self.requests.load_pending_changes()

@@ -6,22 +6,27 @@ from msgspec.structs import replace
 
 from vantra.fleet.sharing import share_equal_values
 from vantra.fleet.topology import Topology
-from vantra.store.fleet_records import FleetDelta, FleetRecord, apply_deltas
+from vantra.store.fleet_records import FleetDelta, FleetHistory, FleetRecord, advance_history, build_record
 
 
 class FleetVersion:
-    def __init__(self, version: int, record: FleetRecord, topology: Topology | None = None) -> None:
-        """Without the `topology` of `record`, this is CPU-bound."""
+    def __init__(self, version: int, record: FleetHistory, topology: Topology | None = None) -> None:
+        """Without its `topology`, `record` must be a `FleetRecord`, and this is CPU-bound."""
         if topology is None:
+            assert isinstance(record, FleetRecord)
             record = replace(record, fleet=share_equal_values(record.fleet))
             topology = Topology(record.fleet, record.unit_changes, record.probe_changes)
         self.version = version
-        self.record = record
+        self.record: FleetHistory = record
         self.topology = topology
 
     @functools.cached_property
     def owners(self) -> frozenset[str]:
-        return frozenset(loop.owner for loop in self.record.fleet.loops)
+        return frozenset(loop.owner for loop in self.topology.loops.values())
+
+    def build_record(self) -> FleetRecord:
+        """It takes a time in proportion to the fleet."""
+        return build_record(self.topology.fleet, self.record)
 
     def has_same_receiver(self, earlier: "FleetVersion", loop_id: str) -> bool:
         """Return whether the loop's readings mean the same in this version and in `earlier`."""
@@ -35,4 +40,4 @@ class FleetVersion:
     def apply_deltas(self, deltas: list[FleetDelta]) -> "FleetVersion":
         if not deltas:
             return self
-        return FleetVersion(deltas[-1].version, *apply_deltas(self.record, self.topology, deltas))
+        return FleetVersion(deltas[-1].version, *advance_history(self.record, self.topology, deltas))

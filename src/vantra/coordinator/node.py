@@ -397,7 +397,7 @@ class Coordinator:
     def _apply_fleet(self) -> None:
         topology = self.fleets.topology
         self._guardrails.set_topology(topology)
-        if self._guardrails.is_guarded(topology.senders_by_resource):
+        if self._guardrails.has_guardrails:
             self.amplitudes.start_mirror()
         self.election.quorum.timeout_factor = 1 + min(len(topology.loops) / DOUBLED_TIMEOUT_LOOP_COUNT, 1)
 

@@ -5,6 +5,7 @@ from typing import TypeVar
 
 import msgspec
 
+from vantra.fleet.layered_dict import copy_mapping, sort_entries
 from vantra.fleet.model import Loop, Resource, Settings
 
 _Entry = TypeVar("_Entry")
@@ -49,12 +50,18 @@ def merge_patches(patches: Iterable[FleetPatch]) -> FleetPatch:
     return FleetPatch(loops, resources, settings, versions)
 
 
-def update_entries(entries: dict[str, _Entry], updates: Mapping[str, _Entry | None]) -> dict[str, _Entry]:
-    """Return a copy of `entries` with `updates`. New keys come last."""
-    result = entries.copy()
+def update_entries(
+    entries: Mapping[str, _Entry], updates: Mapping[str, _Entry | None], *, is_sorted: bool = False
+) -> Mapping[str, _Entry]:
+    """Return `entries` with `updates`. New keys come last, unless `entries` `is_sorted` by key."""
+    if not updates:
+        return entries
+    result = copy_mapping(entries, is_sorted)
     for key, entry in updates.items():
         if entry is None:
             result.pop(key, None)
         else:
             result[key] = entry
+    if is_sorted and isinstance(result, dict) and any(key not in entries for key in updates):
+        return sort_entries(result)
     return result

@@ -2,16 +2,17 @@
 
 import copy
 import itertools
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 
 import msgspec
 from msgspec.structs import replace
 
+from vantra.fleet.layered_dict import list_changed_keys
 from vantra.fleet.model import Fleet, Loop, Parameter, Resource, Settings
 from vantra.fleet.patch import FleetPatch, update_entries
 from vantra.fleet.probes import Level
 
-# Two topologies that are more patches apart are compared loop by loop.
+# Two topologies that are more patches apart are compared by their entries.
 MAX_LINEAGE_LENGTH = 64
 
 
@@ -68,19 +69,39 @@ class Topology:
         self.unit_changes = unit_changes or {}
         self.probe_changes = probe_changes or {}
         self._lineage: tuple[_Step, ...] = (_Step(()),)  # The last is this topology's own.
-        self.fleet = fleet
+        self._fleet: Fleet | None = fleet
+        self._loop_ids: list[str] | None = None
         self.settings = fleet.settings
-        self.loops: dict[str, Loop] = {loop.id: loop for loop in sorted(fleet.loops, key=lambda x: x.id)}
-        self.loop_ids = list(self.loops)
-        self.resource_kinds = {resource.id: resource.kind for resource in fleet.resources}
-        self.senders_by_resource: dict[str, list[str]] = {r.id: [] for r in fleet.resources}
-        self.receivers_by_resource: dict[str, list[str]] = {r.id: [] for r in fleet.resources}
-        self._groups_by_resource = _index_exclusion_groups(fleet.settings)
+        self.loops: Mapping[str, Loop] = {loop.id: loop for loop in sorted(fleet.loops, key=lambda x: x.id)}
+        self.resource_kinds: Mapping[str, str] = {resource.id: resource.kind for resource in fleet.resources}
+        senders: dict[str, list[str]] = {resource.id: [] for resource in fleet.resources}
+        receivers: dict[str, list[str]] = {resource.id: [] for resource in fleet.resources}
+        replacing_ids: dict[str, list[str]] = {}
         for loop in self.loops.values():
             for resource in loop.resources if loop.parameters else ():
-                self.senders_by_resource[resource].append(loop.id)
+                senders[resource].append(loop.id)
             for resource in self.list_observed_resources(loop.id):
-                self.receivers_by_resource[resource].append(loop.id)
+                receivers[resource].append(loop.id)
+            if loop.replaces:
+                replacing_ids.setdefault(loop.replaces, []).append(loop.id)
+        self.senders_by_resource: Mapping[str, list[str]] = senders
+        self.receivers_by_resource: Mapping[str, list[str]] = receivers
+        self.replacing_ids: Mapping[str, list[str]] = replacing_ids  # By the id in their `replaces`.
+        self._groups_by_resource = _index_exclusion_groups(fleet.settings)
+
+    @property
+    def fleet(self) -> Fleet:
+        """After a patch, the first use takes a time in proportion to the fleet, like that of `loop_ids`."""
+        if self._fleet is None:
+            resources = tuple(itertools.starmap(Resource, self.resource_kinds.items()))
+            self._fleet = Fleet(resources, tuple(self.loops.values()), self.settings)
+        return self._fleet
+
+    @property
+    def loop_ids(self) -> list[str]:
+        if self._loop_ids is None:
+            self._loop_ids = list(self.loops)
+        return self._loop_ids
 
     def apply_patch(
         self,
@@ -90,30 +111,35 @@ class Topology:
         *,
         sorts_loops: bool = True,
     ) -> "Topology":
-        """Return the topology of the patched fleet. Only the changed resources are indexed again.
+        """Return the topology of the patched fleet. It shares the unchanged entries of large indexes.
 
-        Without `sorts_loops`, new loops come last. That takes a fifth of the time, and suffices for lookups.
+        Without `sorts_loops`, the new loops of a small fleet come last, which suffices for lookups.
         """
         result = copy.copy(self)
+        result._fleet = result._loop_ids = None
         result.unit_changes, result.probe_changes = unit_changes or {}, probe_changes or {}
         result._lineage = (*self._lineage[-MAX_LINEAGE_LENGTH:], _Step(tuple(patch.loops)))
-        result.loops = update_entries(self.loops, patch.loops)
-        result.loop_ids = list(result.loops)
-        if sorts_loops and any(x not in self.loops for x in patch.loops):
-            result.loop_ids.sort()
-            result.loops = dict(
-                zip(result.loop_ids, map(result.loops.__getitem__, result.loop_ids), strict=True)
-            )
-        resources = self.fleet.resources
-        if patch.resources:
-            resources = tuple(update_entries({x.id: x for x in resources}, patch.resources).values())
-            result.resource_kinds = {resource.id: resource.kind for resource in resources}
+        result.loops = update_entries(self.loops, patch.loops, is_sorted=sorts_loops)
+        kinds = {x: resource.kind if resource else None for x, resource in patch.resources.items()}
+        result.resource_kinds = update_entries(self.resource_kinds, kinds)
         if patch.settings:
             result.settings = patch.settings
             result._groups_by_resource = _index_exclusion_groups(patch.settings)
-        result.fleet = Fleet(resources, tuple(result.loops.values()), result.settings)
         result._index_members(self, patch)
+        result._index_replacements(self, patch)
         return result
+
+    def _index_replacements(self, old: "Topology", patch: FleetPatch) -> None:
+        updates: dict[str, list[str]] = {}
+        for loop_id, loop in patch.loops.items():
+            for replaced_id in (x.replaces for x in (old.loops.get(loop_id), loop) if x and x.replaces):
+                if replaced_id not in updates:
+                    old_ids = old.replacing_ids.get(replaced_id, ())
+                    updates[replaced_id] = [x for x in old_ids if x not in patch.loops]
+            if loop and loop.replaces:
+                updates[loop.replaces].append(loop_id)
+        sorted_ids = {x: sorted(loop_ids) or None for x, loop_ids in updates.items()}
+        self.replacing_ids = update_entries(old.replacing_ids, sorted_ids)
 
     def _index_members(self, old: "Topology", patch: FleetPatch) -> None:
         senders: dict[str, list[str]] = {resource: [] for resource in patch.resources}
@@ -128,8 +154,8 @@ class Topology:
                 receivers[resource].append(loop_id)
 
         def update_members(
-            members: dict[str, list[str]], added: dict[str, list[str]]
-        ) -> dict[str, list[str]]:
+            members: Mapping[str, list[str]], added: dict[str, list[str]]
+        ) -> Mapping[str, list[str]]:
             updates = {
                 resource: sorted([*(x for x in members.get(resource, ()) if x not in patch.loops), *loop_ids])
                 if resource in self.resource_kinds
@@ -143,10 +169,10 @@ class Topology:
 
     def list_changed_loops(self, old: "Topology") -> list[str]:
         """Return the loops that are not the same object in both, which includes every changed one."""
-        loop_ids: Iterable[str] = itertools.chain(self.loops, old.loops)
-        if common := next((step for step in reversed(old._lineage) if step in self._lineage), None):
-            steps = (step for x in (self, old) for step in x._lineage[x._lineage.index(common) + 1 :])
-            loop_ids = (loop_id for step in steps for loop_id in step.loop_ids)
+        if not (common := next((step for step in reversed(old._lineage) if step in self._lineage), None)):
+            return list_changed_keys(old.loops, self.loops)
+        steps = (step for x in (self, old) for step in x._lineage[x._lineage.index(common) + 1 :])
+        loop_ids = (loop_id for step in steps for loop_id in step.loop_ids)
         return [x for x in dict.fromkeys(loop_ids) if self.loops.get(x) is not old.loops.get(x)]
 
     def select_neighborhood(self, *loop_ids: str) -> "Topology":

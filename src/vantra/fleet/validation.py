@@ -55,7 +55,7 @@ def is_valid_identifier(text: str) -> bool:
 
 def validate_fleet(fleet: Fleet) -> None:
     """Raise `DocumentError` if `fleet` violates a rule or exceeds a limit."""
-    raise_problems(_find_count_problems(fleet))
+    raise_problems(_find_count_problems(len(fleet.loops), len(fleet.resources)))
     validate_values(fleet)
     sizes = _FleetSizes()
     for loop in fleet.loops:
@@ -82,7 +82,7 @@ class PatchValidator:
         """Like `validate_fleet` for the patched fleet. `topology` must be valid, and keep its settings."""
         raise_problems(_find_patch_problems(topology, patch))
         new = topology.apply_patch(patch, sorts_loops=False)
-        raise_problems(_find_count_problems(new.fleet))
+        raise_problems(_find_count_problems(len(new.loops), len(new.resource_kinds)))
         resources = {resource for loop in patch.loops.values() if loop for resource in loop.resources}
         receiver_ids = sorted({x for resource in resources for x in new.receivers_by_resource[resource]})
         with self._lock:
@@ -106,11 +106,11 @@ def _find_patch_problems(topology: Topology, patch: FleetPatch) -> Iterator[str]
     return _find_value_problems(changed, resource_ids, len(topology.loops) + added_count)
 
 
-def _find_count_problems(fleet: Fleet) -> Iterator[str]:
-    if not 1 <= len(fleet.loops) <= MAX_LOOPS:
-        yield f"loops has {len(fleet.loops):,} entries: must have 1 to {MAX_LOOPS:,}"
-    if len(fleet.resources) > MAX_RESOURCES:
-        yield f"resources has {len(fleet.resources):,} entries: the limit is {MAX_RESOURCES:,}"
+def _find_count_problems(loop_count: int, resource_count: int) -> Iterator[str]:
+    if not 1 <= loop_count <= MAX_LOOPS:
+        yield f"loops has {loop_count:,} entries: must have 1 to {MAX_LOOPS:,}"
+    if resource_count > MAX_RESOURCES:
+        yield f"resources has {resource_count:,} entries: the limit is {MAX_RESOURCES:,}"
 
 
 def _count_limited_probes(loop: Loop) -> int:
@@ -128,10 +128,16 @@ class _FleetSizes:
         self._probe_counts = Counter[str]()
         self._channel_counts = Counter[str]()
         self._own_test_counts = Counter[str]()  # A loop's probes do not test its own channels.
+        self._changed_resources: dict[str, None] = {}  # Those whose sums the fields below do not include yet.
+        self._pair_counts = Counter[str]()
+        self._test_counts = Counter[str]()
+        self._pair_count = self._test_count = 0
+        self._oversized_resources: dict[str, None] = {}
 
     def add_loop(self, loop: Loop, sign: int = 1) -> None:
         probe_count, limited_count = sign * loop.probe_count, sign * _count_limited_probes(loop)
         for resource in loop.resources:
+            self._changed_resources[resource] = None
             self._member_counts[resource] += sign
             self._sender_counts[resource] += sign * bool(loop.parameters)
             self._limited_probe_counts[resource] += limited_count
@@ -142,18 +148,31 @@ class _FleetSizes:
                 self._own_test_counts[resource] += probe_count
 
     def check_limits(self, receivers: Sequence[Loop], loop_count: int) -> None:
+        self._update_totals()
         raise_problems(self._find_member_problems())
         raise_problems(problem for loop in receivers for problem in self._find_receiver_problems(loop))
         raise_problems(self._find_test_count_problems(loop_count))
 
+    def _update_totals(self) -> None:
+        for x in self._changed_resources:
+            member_count = self._member_counts[x]
+            pair_count = member_count * (member_count - 1)
+            test_count = self._channel_counts[x] * self._probe_counts[x] - self._own_test_counts[x]
+            self._pair_count += pair_count - self._pair_counts[x]
+            self._test_count += test_count - self._test_counts[x]
+            self._pair_counts[x], self._test_counts[x] = pair_count, test_count
+            if member_count > MAX_RESOURCE_MEMBERS:
+                self._oversized_resources[x] = None
+            else:
+                self._oversized_resources.pop(x, None)
+        self._changed_resources = {}
+
     def _find_member_problems(self) -> Iterator[str]:
-        for resource, count in self._member_counts.items():
-            if count > MAX_RESOURCE_MEMBERS:
-                name = format_value(resource)
-                yield f"resource {name} has {count:,} loops: the limit is {MAX_RESOURCE_MEMBERS:,}"
-        pair_count = sum(count * (count - 1) for count in self._member_counts.values())
-        if pair_count > MAX_PAIRS:
-            yield f"the resources have {pair_count:,} ordered pairs of loops: the limit is {MAX_PAIRS:,}"
+        for resource in self._oversized_resources:
+            name, count = format_value(resource), self._member_counts[resource]
+            yield f"resource {name} has {count:,} loops: the limit is {MAX_RESOURCE_MEMBERS:,}"
+        if (count := self._pair_count) > MAX_PAIRS:
+            yield f"the resources have {count:,} ordered pairs of loops: the limit is {MAX_PAIRS:,}"
 
     def _find_receiver_problems(self, loop: Loop) -> Iterator[str]:
         resources = [x for channel in loop.channels for x in loop.get_channel_resources(channel)]
@@ -172,14 +191,10 @@ class _FleetSizes:
                 yield f"loop {loop.id!r}: " + _format_violation(field, count, f"the limit is {limit}")
 
     def _find_test_count_problems(self, loop_count: int) -> Iterator[str]:
-        probe_counts, own_counts = self._probe_counts, self._own_test_counts
-        test_counts = Counter(
-            {x: count * probe_counts[x] - own_counts[x] for x, count in self._channel_counts.items()}
-        )
-        if test_counts.total() > (limit := max(MAX_FLEET_TESTS, MAX_MEAN_TESTS_PER_LOOP * loop_count)):
-            [(resource, count)] = test_counts.most_common(1)
+        if self._test_count > (limit := max(MAX_FLEET_TESTS, MAX_MEAN_TESTS_PER_LOOP * loop_count)):
+            [(resource, count)] = self._test_counts.most_common(1)
             yield (
-                f"the fleet has {test_counts.total():,} tests of a channel by a probe: "
+                f"the fleet has {self._test_count:,} tests of a channel by a probe: "
                 f"the limit is {limit:,}. Resource {format_value(resource)} has the most, {count:,}: "
                 "declare fewer probes for its loops, or list it in the resources of fewer channels"
             )

@@ -29,7 +29,7 @@ class FleetTimeline:
     def append_fleet(self, time: float, fleet: Fleet) -> None:
         members = {loop.id: loop for loop in fleet.loops}
         last = self.periods[-1] = self.periods[-1]._replace(end=time)
-        topology = Topology(replace(fleet, loops=tuple((last.topology.loops | members).values())))
+        topology = Topology(replace(fleet, loops=tuple({**last.topology.loops, **members}.values())))
         self.periods.append(FleetPeriod(time, math.inf, topology, members.keys()))
         self._starts.append(time)
 

@@ -1,13 +1,15 @@
 """A fleet version with the history of its loops, and the deltas that lead from one version to the next."""
 
 import math
-from collections.abc import Container, Iterable, Sequence
+from collections.abc import Container, Iterable, MutableMapping, Sequence
+from typing import Any
 
 import msgspec
 from msgspec.structs import replace
 
 from vantra.fleet.compatibility import is_harmless_edit
 from vantra.fleet.edits import list_replaced_digests
+from vantra.fleet.layered_dict import convert_to_dict, copy_mapping
 from vantra.fleet.model import Fleet, Loop
 from vantra.fleet.patch import FleetPatch, update_entries
 from vantra.fleet.topology import ProbeChange, Topology, UnitChange
@@ -21,30 +23,31 @@ MAX_DIGEST_COUNT = 16  # By loop. A stale value is not recognized after changes 
 MAX_DEPARTED_LOOP_COUNT = 10_000
 
 
-class FleetRecord(msgspec.Struct, frozen=True):
-    fleet: Fleet
+class FleetHistory(msgspec.Struct, frozen=True, kw_only=True):
+    """After `advance_history`, a large field is a `LayeredDict`, which cannot be encoded."""
+
     # By loop id, the service time of the last change that invalidated its verdicts in that role.
-    sender_change_times: dict[str, float] = {}
-    receiver_change_times: dict[str, float] = {}
+    sender_change_times: MutableMapping[str, float] = {}
+    receiver_change_times: MutableMapping[str, float] = {}
     # By loop id, the last fleet version that changed a channel's goal.
-    goal_change_versions: dict[str, int] = {}
-    unit_changes: dict[str, tuple[UnitChange, ...]] = {}  # By loop id, the oldest first.
-    probe_changes: dict[str, tuple[ProbeChange, ...]] = {}  # Likewise.
+    goal_change_versions: MutableMapping[str, int] = {}
+    unit_changes: MutableMapping[str, tuple[UnitChange, ...]] = {}  # By loop id, the oldest first.
+    probe_changes: MutableMapping[str, tuple[ProbeChange, ...]] = {}  # Likewise.
     # By loop id, the version of the last request that added or changed it, unless that is the first.
-    loop_versions: dict[str, int] = {}
+    loop_versions: MutableMapping[str, int] = {}
     # By resource id, the last fleet version after which the states of its receivers had to be reconciled.
-    resource_versions: dict[str, int] = {}
-    join_times: dict[str, float] = {}  # By loop id, unless the loop was in the first version.
+    resource_versions: MutableMapping[str, int] = {}
+    join_times: MutableMapping[str, float] = {}  # By loop id, unless the loop was in the first version.
     # By loop id, the times of the last `MAX_RESTART_COUNT + 1` changes that invalidated any of its verdicts.
-    restart_times: dict[str, tuple[float, ...]] = {}
+    restart_times: MutableMapping[str, tuple[float, ...]] = {}
     # By loop id, the last `list_replaced_digests` of its changes.
-    earlier_digests: dict[str, tuple[bytes, ...]] = {}
+    earlier_digests: MutableMapping[str, tuple[bytes, ...]] = {}
     # The removed loops that still have entries above, in the order of their removal.
-    departure_times: dict[str, float] = {}
-    placement_times: dict[
+    departure_times: MutableMapping[str, float] = {}
+    placement_times: MutableMapping[
         str, float
     ] = {}  # By loop id: when it last joined a resource as sender or receiver.
-    predecessors: dict[
+    predecessors: MutableMapping[
         str, tuple[str, ...]
     ] = {}  # By loop id: the loops that it has replaced, the last first.
 
@@ -81,6 +84,18 @@ class FleetRecord(msgspec.Struct, frozen=True):
         return verdict.decided_at <= self.receiver_change_times.get(verdict.receiver, -math.inf)
 
 
+class FleetRecord(FleetHistory, frozen=True):
+    fleet: Fleet
+
+
+def build_record(fleet: Fleet, history: FleetHistory) -> FleetRecord:
+    return FleetRecord(fleet, **{name: convert_to_dict(x) for name, x in _get_fields(history).items()})
+
+
+def _get_fields(history: FleetHistory) -> dict[str, Any]:
+    return {name: getattr(history, name) for name in FleetHistory.__struct_fields__}
+
+
 class FleetDelta(msgspec.Struct, frozen=True, omit_defaults=True):
     """What turns `previous_version` into `version`, which may be higher by more than 1."""
 
@@ -95,16 +110,23 @@ class FleetDelta(msgspec.Struct, frozen=True, omit_defaults=True):
     successors: dict[str, str] = {}  # By removed loop: the one that replaces it.
 
 
+def advance_history(
+    history: FleetHistory, topology: Topology, deltas: Sequence[FleetDelta]
+) -> tuple[FleetHistory, Topology]:
+    """Return the version after `deltas`. It shares every unchanged entry with `history` and `topology`."""
+    builder = _RecordBuilder(history, topology)
+    for delta in deltas:
+        builder.add_delta(delta)
+    history = builder.record
+    return history, topology.apply_patch(builder.patch, history.unit_changes, history.probe_changes)
+
+
 def apply_deltas(
     record: FleetRecord, topology: Topology, deltas: Sequence[FleetDelta]
 ) -> tuple[FleetRecord, Topology]:
-    """Return the version after `deltas`. It shares every unchanged loop with `record` and its `topology`."""
-    builder = _RecordBuilder(record, topology)
-    for delta in deltas:
-        builder.add_delta(delta)
-    record = builder.record
-    topology = topology.apply_patch(builder.patch, record.unit_changes, record.probe_changes)
-    return replace(record, fleet=topology.fleet), topology
+    """Like `advance_history`, for a complete record. It takes a time in proportion to the fleet."""
+    history, topology = advance_history(record, topology, deltas)
+    return build_record(topology.fleet, history), topology
 
 
 def _list_roles(loop: Loop | None) -> set[tuple[str, str]]:
@@ -129,9 +151,8 @@ def _list_unit_changes(
 class _RecordBuilder:
     """Copies the record's dictionaries once for any number of deltas."""
 
-    def __init__(self, record: FleetRecord, topology: Topology) -> None:
-        fields = msgspec.structs.asdict(record)
-        self.record = replace(record, **{name: x.copy() for name, x in fields.items() if isinstance(x, dict)})
+    def __init__(self, history: FleetHistory, topology: Topology) -> None:
+        self.record = FleetHistory(**{name: copy_mapping(x) for name, x in _get_fields(history).items()})
         self.patch = FleetPatch()
         self._topology = topology
 

@@ -13,9 +13,17 @@ import msgspec
 from msgspec.structs import replace
 
 from vantra.fleet.topology import Topology
-from vantra.store.chunks import list_chunked_deletes, load_chunked, resolve_chunked, save_chunked
+from vantra.store.chunks import (
+    list_chunked_deletes,
+    load_chunked,
+    resolve_chunked,
+    save_chunked,
+    save_compressed,
+)
 from vantra.store.codec import Codec
 from vantra.store.fleet_records import FleetDelta, FleetRecord, apply_deltas
+from vantra.store.fleet_snapshots import FLEET_CODEC as FLEET_CODEC
+from vantra.store.fleet_snapshots import compress_snapshot, decode_snapshot
 from vantra.store.interface import CompactedError, Compare, Delete, Entry, Put, Store
 from vantra.store.mirror import load_prefix
 
@@ -41,7 +49,6 @@ class FleetHead(msgspec.Struct, frozen=True):
 
 
 HEAD_CODEC = Codec(FleetHead)
-FLEET_CODEC = Codec(FleetRecord)
 _DELTA_CODEC = Codec(FleetDelta)
 
 
@@ -75,7 +82,7 @@ class FleetRepository:
         entry = await load_chunked(self._store, _get_key(_SNAPSHOT_PREFIX, base_version))
         if entry is None or (deltas := await self.load_deltas(base_version, version)) is None:
             raise CompactedError(f"fleet version {version} is no longer retained")
-        return FLEET_CODEC.decode(entry.value), deltas
+        return await decode_snapshot(entry.value), deltas
 
     async def load_deltas(self, base_version: int, version: int) -> list[FleetDelta] | None:
         """Return the deltas that lead from `base_version` to `version`, or None if one is not stored."""
@@ -109,8 +116,13 @@ class FleetRepository:
         put = _put_head(
             FleetHead(version, 0, head.reconciled_version or version, (*head.stored_versions, version))
         )
-        key, value = _get_key(_SNAPSHOT_PREFIX, version), FLEET_CODEC.encode(record)
-        return await save_chunked(self._store, key, value, compares, [put, *operations])
+        key, data = _get_key(_SNAPSHOT_PREFIX, version), await compress_snapshot(record)
+        return await save_compressed(self._store, key, data, compares, [put, *operations])
+
+    async def save_record(self, version: int, record: FleetRecord, compares: Sequence[Compare]) -> int | None:
+        """Like `save_snapshot`, without blocking the event loop."""
+        key = _get_key(_SNAPSHOT_PREFIX, version)
+        return await save_compressed(self._store, key, await compress_snapshot(record), compares, ())
 
     async def activate_delta(
         self, head: FleetHead, delta: FleetDelta, compares: Sequence[Compare], operations: Sequence[Put] = ()

@@ -85,7 +85,7 @@ async def encode_live_map(
     topology = snapshot.fleet.topology
     is_large = len(topology.loops) >= min_pool_loops and not visibility.is_restricted
     uses_pool = is_large and exporter.active_count < _MAX_POOLS
-    pool = EncoderPool(export_format, snapshot.fleet.record)
+    pool = EncoderPool(export_format, snapshot.fleet.build_record())
 
     async def encode_entries(entries: list[MapEntry]) -> bytes:
         if uses_pool:

@@ -4,6 +4,7 @@ from vantra.coordinator.maps.directory import summarize_resource
 from vantra.coordinator.maps.effects import assess_harm, select_effects
 from vantra.coordinator.maps.pairs import iterate_outdated_pairs
 from vantra.coordinator.maps.snapshots import MapSnapshot
+from vantra.fleet.model import Resource
 from vantra.fleet.visibility import Visibility
 from vantra.protocol.views import PairFilter, PairStatus, PairSummary, ResourceMatrix
 from vantra.store.pair_codes import DECODED_PAIR_CODES, NOT_MEASURED_CODE
@@ -57,7 +58,7 @@ async def build_resource_matrix(
             row[columns[receiver]] = ord("-")
         rows.append(row.decode())
         note_rows.append(notes.decode())
-    resource = next(resource for resource in topology.fleet.resources if resource.id == resource_id)
+    resource = Resource(resource_id, topology.resource_kinds[resource_id])
     summary = summarize_resource(topology, resource)
     indirect_pairs = [x for x in indirect_pairs if visibility.covers_pair(topology, x.sender, x.receiver)]
     return ResourceMatrix(summary, senders, receivers, rows, snapshot.revision, note_rows, indirect_pairs)

@@ -68,6 +68,10 @@ class Guardrails(Observable[[Set[str]]]):
                 if not loop_ids:
                     del self._guarding_loops[resource]
 
+    @property
+    def has_guardrails(self) -> bool:
+        return bool(self._guarding_loops)
+
     def is_guarded(self, resources: Iterable[str]) -> bool:
         return not self._guarding_loops.keys().isdisjoint(resources)
 

@@ -126,7 +126,6 @@ class ViolationRecorder:
         self._checked_keys: set[ChannelKey] = set()  # Those with a check for an outside cause in progress.
         # Those whose violations an agent can still report, and until when their pushes can cause one.
         self._finished_rounds: dict[int, tuple[ActiveRound, float]] = {}
-        self._retention: tuple[Topology | None, float] = (None, 0.0)  # The seconds for which they can.
         # By sender: its configuration and amplitude in the last report, and its push values with those.
         self._push_values: dict[str, tuple[Loop, float, tuple[dict[str, float], ...]]] = {}
         plans.feed.add_listener(self._retain_finished_round)
@@ -137,11 +136,9 @@ class ViolationRecorder:
         if not active_round.is_finished:
             return
         self._push_values.clear()
-        if self._retention[0] is not topology:
-            loops = filter(has_guardrail, topology.loops.values())
-            delays = (compute_effect_delay(x, topology.settings, RECOVERY_TRIALS) for x in loops)
-            self._retention = (topology, max(delays, default=0.0))
-        if delay := self._retention[1]:
+        loops = filter(has_guardrail, map(topology.loops.__getitem__, index.list_affected_loops()))
+        delays = (compute_effect_delay(x, topology.settings, RECOVERY_TRIALS) for x in loops)
+        if delay := max(delays, default=0.0):
             self._finished_rounds[index.plan.id] = active_round, self._clock.get_time() + delay
             # A new session repeats the reports of this long.
             seconds = (delay + topology.settings.max_hold_seconds) / self._clock.speed

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 from msgspec.structs import replace
 
@@ -144,8 +144,9 @@ class Connections:
         self._unknown_sessions: set[Session] = set()  # Those that wait for their loop to join the fleet.
         self._bucket_full_at = -math.inf  # Of the token bucket for rejections, in event-loop time.
         self._is_rebalancing = False
+        self._topology = services.plans.fleets.topology  # The last one that the sessions got.
         self._delivered_round_ids: set[int] = set()  # Of the rounds that are neither cancelled nor finished.
-        services.plans.fleets.add_listener(self.refresh_sessions)
+        services.plans.fleets.add_listener(self._apply_fleet)
         services.plans.feed.add_listener(self._start_delivery)
         services.stops.add_listener(self._notify_all_loops)
         services.leases.add_listener(self._notify_loop)
@@ -191,8 +192,19 @@ class Connections:
             connection.disconnect()
 
     def refresh_sessions(self) -> None:
-        """Apply a change of the fleet or of this node's readiness."""
-        for session, connection in list(self._connections.items()):
+        """Apply a change of this node's readiness."""
+        self._refresh_sessions(self._connections)
+
+    def _apply_fleet(self) -> None:
+        old, self._topology = self._topology, self._services.plans.fleets.topology
+        if old.settings is not self._topology.settings or not old.loops:
+            self.refresh_sessions()
+        else:
+            loop_ids = self._topology.list_changed_loops(old)
+            self._refresh_sessions(x for loop_id in loop_ids for x in self._sessions_by_loop.get(loop_id, ()))
+
+    def _refresh_sessions(self, sessions: Iterable[Session]) -> None:
+        for session, connection in [(x, self._connections[x]) for x in sessions]:
             if self._is_ready() and not session.has_ended:
                 self._configure_session(session)
             elif session.welcome and session.hello.keeps_stop_session:

@@ -9,7 +9,7 @@ from vantra.coordinator.fleet_registry import FleetVersion
 from vantra.coordinator.sweeps.context import ClusterState, SweepContext
 from vantra.coordinator.sweeps.receivers import SweepReceivers
 from vantra.coordinator.sweeps.rounds import SweepRounds
-from vantra.store.fleets import FLEET_CODEC, FleetHead
+from vantra.store.fleets import FleetHead
 from vantra.store.interface import Compare
 from vantra.store.sweeps import require_commit
 
@@ -96,8 +96,8 @@ class FleetReconciler:
         repository = self._cluster.fleets.repository
         if fleet.version in (await repository.load_head())[0].stored_versions:
             return
-        data = await self._cluster.run_blocking(FLEET_CODEC.encode, fleet.record)
-        require_commit(await repository.save_snapshot(fleet.version, data, [self._fence]))
+        record = await self._cluster.run_blocking(fleet.build_record)
+        require_commit(await repository.save_record(fleet.version, record, [self._fence]))
         await self._update_head(
             lambda head: replace(head, stored_versions=(*head.stored_versions, fleet.version), delta_bytes=0)
         )

@@ -17,7 +17,9 @@ def compute_guardrail_margins(
         if not record.applies_to(loops.get(sender_id)):
             continue
         violations, lead_seconds, gap_seconds = record.list_violations(), 0.0, 0.0
-        for reporter_id in {x.reporter for x in violations if x.reporter in loops} - {sender_id}:
+        for reporter_id in {x.reporter for x in violations if x.reporter and x.reporter in loops} - {
+            sender_id
+        }:
             delay = compute_effect_delay(loops[reporter_id], settings, RECOVERY_TRIALS)
             lead_seconds = max(lead_seconds, delay)
         if any(x.other_suspects for x in violations):

@@ -8,6 +8,7 @@ from collections.abc import Iterable, Mapping, Set
 from typing import Protocol
 
 from vantra.detection.reconfiguration import list_active_senders
+from vantra.fleet.layered_dict import list_changed_keys
 from vantra.fleet.topology import Topology
 from vantra.planning.sweeps.scope import expand_scope
 from vantra.protocol.fleets import MAX_RESTART_COUNT
@@ -42,7 +43,9 @@ class ChangeHistory(Protocol):
 
 def _list_changed_ids(old: Mapping[str, float], new: Mapping[str, float], topology: Topology) -> set[str]:
     """Times also show a change that a later one has undone, and a loop that has left and returned."""
-    return {x for x, _ in new.items() - old.items() if x in topology.loops}
+    return {
+        x for x in list_changed_keys(old, new) if x in topology.loops and new.get(x) not in (None, old.get(x))
+    }
 
 
 class ChangedPairs:
@@ -65,9 +68,11 @@ class ChangedPairs:
         self.changed_receivers = _list_changed_ids(
             old_history.receiver_change_times, history.receiver_change_times, old
         )
-        resources = (x for x, version in history.resource_versions.items() if version > old_version)
+        versions = history.resource_versions
+        changed_resources = list_changed_keys(old_history.resource_versions, versions)
+        resources = (x for x in changed_resources if versions.get(x, 0) > old_version)
         members = (x[r] for r in resources for x in (new.senders_by_resource, new.receivers_by_resource))
-        removed_ids = old.loops.keys() - new.loops.keys()
+        removed_ids = {x for x in new.list_changed_loops(old) if x not in new.loops}
         self.receiver_ids = sorted(removed_ids.union(*members))
         self.join_times = history.join_times
         self.successors = {  # By removed loop.

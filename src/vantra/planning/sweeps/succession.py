@@ -4,7 +4,7 @@ from collections.abc import Iterable, Mapping
 
 from msgspec.structs import replace
 
-from vantra.fleet.patch import FleetPatch, update_entries
+from vantra.fleet.patch import FleetPatch
 from vantra.fleet.topology import Topology
 from vantra.planning.sweeps.scope import is_candidate_pair
 from vantra.protocol.verdicts import ReceiverState, Verdict
@@ -17,7 +17,9 @@ def find_successors(topology: Topology, patch: FleetPatch) -> dict[str, str]:
     """
     if not (removed_ids := {x for x, loop in patch.loops.items() if loop is None}):
         return {}
-    loops = update_entries(topology.loops, patch.loops).values()
+    unchanged_ids = (x for old in removed_ids for x in topology.replacing_ids.get(old, ()))
+    loops = [topology.loops[x] for x in unchanged_ids if x not in patch.loops]
+    loops += filter(None, patch.loops.values())
     owners = {x: topology.loops[x].owner for x in removed_ids if x in topology.loops}
     successors = (
         (x.replaces, x.id)
