@@ -1,11 +1,13 @@
 """`vantra agent` with a real Prometheus, and with a tuner written in Bash."""
 
+import asyncio
 import json
 import time
 
 import aiohttp
 import pytest
 from aiohttp import web
+from prometheus_client.parser import text_string_to_metric_families
 
 from tests.agent.harness import wait_until
 from tests.agent.sidecar_harness import start_prometheus, write_configuration
@@ -217,3 +219,22 @@ async def test_only_the_health_route_needs_no_key(live):
         for path, expected in (("/healthz", 200), ("/v1/status", 401)):
             async with session.get(path) as response:
                 assert response.status == expected
+
+
+async def test_metrics_show_a_push_without_a_key(live):
+    async with Sidecar(write_configuration(live)).serve_api() as url, aiohttp.ClientSession(url) as session:
+
+        async def scrape_metrics():
+            async with session.get("/metrics") as response:
+                families = text_string_to_metric_families(await response.text())
+            return {x.name.removeprefix("vantra_sidecar_"): x.value for f in families for x in f.samples}
+
+        assert (await scrape_metrics())["pulses_total"] == 0
+        await live.start_push(HIGH, seconds=4)
+        values = await scrape_metrics()
+        assert [values[x] for x in ("connected", "held", "pushing", "pulses_total")] == [1, 1, 1, 1]
+        assert values["pulse_timestamp_seconds"] == pytest.approx(time.time(), abs=60)
+        async with asyncio.timeout(60):
+            while (await scrape_metrics())["pushing"]:
+                await asyncio.sleep(0.1)
+        assert (await scrape_metrics())["write_errors_total"] == 0

@@ -22,6 +22,7 @@ from vantra.api.routes import (
     diagnoses,
     export,
     fleet,
+    loop_metrics,
     maps,
     monitoring,
     owners,
@@ -71,6 +72,7 @@ routes = RouteTable(
         safety,
         credentials,
         monitoring,
+        loop_metrics,
         peers,
         agent_socket,
     )

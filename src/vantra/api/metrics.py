@@ -26,6 +26,7 @@ PUBLISH_INTERVAL_SECONDS = 2.0
 # The snapshot of a dead or frozen worker is left out after this long.
 MAX_SNAPSHOT_AGE_SECONDS = 30.0
 LAG_PROBE_SECONDS = 0.1
+EXPOSITION_MEDIA_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 
 
 class _Family(msgspec.Struct, array_like=True):
@@ -46,6 +47,10 @@ class _FixedCollector(Collector):
 
     def collect(self) -> Iterable[Metric]:
         return self._families
+
+
+def encode_families(families: Iterable[Metric]) -> bytes:
+    return generate_latest(_FixedCollector(families))
 
 
 class WorkerMetrics(Collector):
@@ -97,7 +102,7 @@ class WorkerMetrics(Collector):
         """Return all workers' metrics and `cluster_families` in the text format."""
         own_snapshot = await self._publish_snapshot()
         return await asyncio.to_thread(
-            lambda: generate_latest(_FixedCollector(cluster_families + self._merge_snapshots(own_snapshot)))
+            lambda: encode_families(cluster_families + self._merge_snapshots(own_snapshot))
         )
 
     async def run(self) -> None:

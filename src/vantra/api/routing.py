@@ -21,6 +21,7 @@ from vantra.api.pauses import PauseMonitor
 from vantra.api.peer_revocations import PeerRevocations
 from vantra.api.redaction import Redactor
 from vantra.api.stop_forwarder import StopForwarder
+from vantra.coordinator.maps.loop_activity import LoopActivity
 from vantra.coordinator.node import Coordinator
 from vantra.fleet.visibility import Visibility
 from vantra.store.interface import Store
@@ -54,6 +55,7 @@ class Services:
     loop_limits: dict[str, LoopLimits] = field(default_factory=lambda: defaultdict(LoopLimits), kw_only=True)
     admission: ReadAdmission = field(default_factory=ReadAdmission, kw_only=True)
     pauses: PauseMonitor = field(kw_only=True)
+    loop_activity: LoopActivity = field(kw_only=True)
     cursor_pin: CursorPin = field(default_factory=CursorPin, kw_only=True)
 
     @property

@@ -47,6 +47,7 @@ from vantra.api.stop_forwarder import StopForwarder
 from vantra.clock import MonotonicClock
 from vantra.coordinator.analysis.process import PROCESSES_PER_WORKER, AnalysisProcess, Priority
 from vantra.coordinator.child_process import hide_main_module
+from vantra.coordinator.maps.loop_activity import LoopActivity
 from vantra.coordinator.membership.election import CoordinatorRole
 from vantra.coordinator.membership.epochs import wait_for_complete_store, wait_for_next_epoch
 from vantra.coordinator.membership.wall_clock_vote import WallClockVote
@@ -108,7 +109,13 @@ async def open_worker(
         is_serving = settings.role is not CoordinatorRole.PLANNER
         reclaimer = MemoryReclaimer(services.metrics, services.coordinator, is_serving=is_serving)
         services.coordinator.statistics.add_listener(services.admission.record_latency)
-        jobs = [services.admission.run, services.metrics.run, services.keepalives.run, reclaimer.run]
+        jobs = [
+            services.admission.run,
+            services.metrics.run,
+            services.loop_activity.run,
+            services.keepalives.run,
+            reclaimer.run,
+        ]
         if is_serving:
             jobs += [
                 services.pauses.run,
@@ -192,6 +199,7 @@ def _create_services(
         probe_member,
         get_access_error,
         pauses=PauseMonitor(coordinator.service_clock),
+        loop_activity=LoopActivity(store, coordinator.rounds),
     )
 
 

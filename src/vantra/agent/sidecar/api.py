@@ -18,12 +18,15 @@ from vantra.agent.async_agent import AsyncAgent
 from vantra.agent.limits import Values
 from vantra.agent.sidecar.configuration import Seconds
 from vantra.agent.sidecar.http_client import PlantError
+from vantra.agent.sidecar.metrics import SidecarMetrics
 from vantra.agent.sidecar.sources import SourceReader, is_measured_before
 from vantra.agent.trial import Trial
 from vantra.files import write_atomically
 
 MAX_OPEN_TRIAL_COUNT = 1000
 HEALTH_PATH = "/healthz"
+# The key allows writes to the actuator, so a Prometheus does not get it. No metric has a parameter's value.
+METRICS_PATH = "/metrics"
 
 _ENCODER = msgspec.json.Encoder(enc_hook=float)  # For a `DatedReading`.
 
@@ -56,8 +59,10 @@ class SidecarApi:
         channels: SourceReader,
         veto_path: Path,
         api_key: str,
+        metrics: SidecarMetrics,
     ) -> None:
         self._agent = agent
+        self._metrics = metrics
         self._apply = apply
         self._channels = channels
         self._limits = agent.owner_limits
@@ -78,6 +83,7 @@ class SidecarApi:
                 web.post("/v1/abort", self._abort_experiment),
                 web.get("/v1/status", self._get_status),
                 web.get(HEALTH_PATH, self._get_health),
+                web.get(METRICS_PATH, self._get_metrics),
             ]
         )
         return application
@@ -87,7 +93,7 @@ class SidecarApi:
         authorization = request.headers.get("Authorization", "")
         has_key = authorization.isascii() and hmac.compare_digest(authorization, self._authorization)
         try:
-            if not has_key and request.path != HEALTH_PATH:
+            if not has_key and request.path not in (HEALTH_PATH, METRICS_PATH):
                 raise web.HTTPUnauthorized(
                     text="Authorization must be 'Bearer KEY', with the key in api_key_file"
                 )
@@ -105,6 +111,7 @@ class SidecarApi:
             self._validate_write(body.parameters)
         if len(self._trials) >= MAX_OPEN_TRIAL_COUNT:
             raise web.HTTPTooManyRequests(text=f"{len(self._trials)} trials are open; end one first")
+        requested_at = time.monotonic()
         try:
             async with asyncio.timeout(body.max_wait_seconds):
                 trial = await self._agent.begin_trial()
@@ -113,6 +120,8 @@ class SidecarApi:
             raise web.HTTPConflict(text=text) from None
         except RuntimeError as error:
             raise web.HTTPServiceUnavailable(text=str(error)) from error
+        finally:
+            self._metrics.wait_seconds.inc(time.monotonic() - requested_at)
         # A client that disconnects must not interrupt the write, nor leave its trial open.
         write = asyncio.create_task(self._apply_parameters(body.parameters))
         try:
@@ -170,6 +179,8 @@ class SidecarApi:
             for name, x in readings.items()
         }
         trial = self._close_trial(trial_id)
+        self._metrics.trials.inc()
+        self._metrics.disturbed_trials.inc(trial.is_disturbed)
         return _build_response(
             {
                 "is_disturbed": trial.is_disturbed,
@@ -208,6 +219,11 @@ class SidecarApi:
     async def _get_health(self, request: web.Request) -> web.Response:
         """A sidecar serves trials without a coordinator, so an outage of the service must not restart it."""
         return _build_response({"status": "ok"})
+
+    async def _get_metrics(self, request: web.Request) -> web.Response:
+        return web.Response(
+            body=self._metrics.render_exposition(), content_type="text/plain", charset="utf-8"
+        )
 
     async def _get_status(self, request: web.Request) -> web.Response:
         return _build_response(

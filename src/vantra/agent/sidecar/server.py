@@ -14,6 +14,7 @@ from vantra.agent.callbacks import ControllerCallback
 from vantra.agent.file_storage import FileMarkerStorage
 from vantra.agent.sidecar.api import SidecarApi
 from vantra.agent.sidecar.configuration import Target, load_configuration
+from vantra.agent.sidecar.metrics import SidecarMetrics
 from vantra.agent.sidecar.request_logs import get_server_logger
 from vantra.agent.sidecar.sources import SourceReader
 from vantra.agent.sidecar.targets import apply_actuation, validate_values
@@ -42,7 +43,9 @@ class Sidecar:
         )
         self._channels = SourceReader(configuration.channels)
         parameters, target = SourceReader(configuration.read_parameters), configuration.apply
-        self._apply = functools.partial(apply_actuation, target, directory) if target else None
+        self._metrics = SidecarMetrics(configuration.loop)
+        apply = functools.partial(apply_actuation, target, directory) if target else None
+        self._apply = self._metrics.observe_writes(apply) if apply else None
         credential_path = resolve_path(configuration.credential_file)
         self.agent = AsyncAgent(
             configuration.loop,
@@ -63,6 +66,7 @@ class Sidecar:
             marker_storage=storage,
             clock=clock,
         )
+        self._metrics.observe_agent(self.agent, lambda: not self._veto_path.exists())
         if configuration.apply:
             self.agent.validate_write = functools.partial(validate_values, configuration.apply)
 
@@ -71,7 +75,9 @@ class Sidecar:
         """Run the agent and the API, and yield the API's URL."""
         configuration = self._configuration
         async with contextlib.AsyncExitStack() as cleanup, self.agent:
-            api = SidecarApi(self.agent, self._apply, self._channels, self._veto_path, self._load_api_key())
+            api = SidecarApi(
+                self.agent, self._apply, self._channels, self._veto_path, self._load_api_key(), self._metrics
+            )
             runner = web.AppRunner(
                 api.create_application(),
                 access_log=None,

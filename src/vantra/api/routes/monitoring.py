@@ -10,6 +10,7 @@ from aiohttp import web
 from prometheus_client.core import GaugeMetricFamily, Metric
 
 from vantra.api.errors import ApiError
+from vantra.api.metrics import EXPOSITION_MEDIA_TYPE
 from vantra.api.readiness import is_ready_or_full, require_ready_or_full
 from vantra.api.routing import PUBLIC, READERS, READERS_AND_LOOPS, RequestContext, RouteTable
 from vantra.api.schemas import ListPage, PageQuery
@@ -127,7 +128,7 @@ async def get_metrics(context: RequestContext) -> web.StreamResponse:
     families += _collect_safety_metrics(context.coordinator, has_quorum=status is not None)
     families.append(GaugeMetricFamily("vantra_quorum", "1 if the scrape read the store.", status is not None))
     body = await context.services.metrics.render_exposition(families)
-    return web.Response(body=body, headers={"Content-Type": "text/plain; version=0.0.4; charset=utf-8"})
+    return web.Response(body=body, headers={"Content-Type": EXPOSITION_MEDIA_TYPE})
 
 
 def _collect_safety_metrics(coordinator: Coordinator, *, has_quorum: bool) -> Iterator[Metric]:
