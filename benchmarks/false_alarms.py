@@ -2,6 +2,7 @@
 
 Every coupling is exactly `min_effect`, on one channel and one probe. With --null-confirmations, screening
 selects every pair and no confirmation train reaches the plant, which measures the confirmation alone.
+With --relays, one uncoupled suspect is confirmed that many times beside tuners that relay its pushes.
 """
 
 import argparse
@@ -13,14 +14,18 @@ from collections import Counter
 from pathlib import Path
 
 from msgspec.structs import replace
+from reactive_relays import MODES, REACTIONS, RelayCase, run_confirmations
 from sweep_runs import add_run_options, exceeds_error_rates, map_scenario, start_pool
 
 from vantra.fleet.model import Settings
 from vantra.simulation.ideal_sweep import IdealSweep, NullConfirmationSweep
 from vantra.simulation.scenario import load_trace
+from vantra.simulation.scoring import exceeds_rate
 from vantra.simulation.signal_kinds import SIGNAL_KINDS, SignalKind, build_uniform_scenario
 
 COUPLED_FRACTION = 0.03
+RUNS_PER_SCREENING = 50
+RELAY_COLUMNS = ("runs", "trains", "aligned_trains", "detections")
 _BASE = SignalKind().model
 # Signals that break an assumption of the detector. They run only with --limits.
 LIMIT_KINDS = {
@@ -96,6 +101,42 @@ def report_counts(rate: float, name: str, counts: Counter[str]) -> bool:
     return is_exceeded
 
 
+def report_relays(arguments: argparse.Namespace, kinds: dict[str, SignalKind]) -> bool:
+    """Print a row for each mode and reaction. Return whether any but the control exceeds its level."""
+    batch_count = math.ceil(arguments.relays / RUNS_PER_SCREENING / len(REACTIONS))
+    seeds, is_exceeded = itertools.count(arguments.first_seed), False
+    with start_pool(arguments.processes) as pool:
+        futures = {
+            (mode, reaction): [
+                pool.submit(
+                    run_confirmations,
+                    RelayCase(kind, mode, reaction, arguments.relayed_effect, is_coupled=arguments.coupled),
+                    next(seeds),
+                    RUNS_PER_SCREENING,
+                )
+                for kind in itertools.islice(itertools.cycle(kinds.values()), batch_count)
+            ]
+            for mode in arguments.modes
+            for reaction in REACTIONS
+        }
+        print(
+            "mode", "reaction", *RELAY_COLUMNS, "allowed", "held_hours", "size_ratio", "size_error", sep=" | "
+        )
+        for (mode, reaction), batches in futures.items():
+            counts = Counter()
+            for future in batches:
+                counts.update(future.result())
+            means = [counts["held_hours"] / counts["runs"]]
+            means += [counts[x] / max(counts["detections"], 1) for x in ("size_ratio", "size_error")]
+            row = [*map(counts.__getitem__, RELAY_COLUMNS), *(f"{x:.2f}" for x in (counts["level"], *means))]
+            print(mode, reaction, *row, sep=" | ", flush=True)
+            if not arguments.coupled and mode != "unchecked":
+                is_exceeded |= exceeds_rate(
+                    counts["detections"], counts["runs"], counts["level"] / counts["runs"]
+                )
+    return is_exceeded
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--pairs", type=int, default=1_050_000, help="Uncoupled pairs per rate.")
@@ -105,6 +146,10 @@ def main() -> int:
     parser.add_argument("--loops", type=int, default=30, help="Loops per fleet.")
     parser.add_argument("--null-confirmations", action="store_true")
     parser.add_argument("--limits", action="store_true", help="Run the signals that break an assumption.")
+    parser.add_argument("--relays", type=int, metavar="RUNS", help="Confirmations for each of --modes.")
+    parser.add_argument("--modes", nargs="+", choices=MODES, default=MODES, help="Of the relays.")
+    parser.add_argument("--relayed-effect", type=float, default=6.0, help="Their sum, in noise units.")
+    parser.add_argument("--coupled", action="store_true", help="With --relays, keep a direct effect of 4.")
     parser.add_argument("--first-seed", type=int, default=0)
     add_run_options(parser)
     arguments = parser.parse_args()
@@ -113,6 +158,8 @@ def main() -> int:
     kinds = dict(LIMIT_KINDS) if arguments.limits else {name: SIGNAL_KINDS[name] for name in arguments.kinds}
     for path in sorted(arguments.traces.glob("*.dat")) if arguments.traces else ():
         kinds[path.stem] = SignalKind(trace=load_trace(path))
+    if arguments.relays:
+        return report_relays(arguments, kinds)
     fleet_pair_count = arguments.loops * (arguments.loops - 1) * (1 - COUPLED_FRACTION)
     fleet_count = math.ceil(arguments.pairs / len(kinds) / fleet_pair_count)
     seeds, is_exceeded = itertools.count(arguments.first_seed), False

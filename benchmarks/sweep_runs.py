@@ -42,6 +42,7 @@ def map_scenario(
         verdicts = {(row.sender, row.receiver): row for row in result.verdicts}
         return verdicts, score_run(scenario, result.build_record()).held_loop_hours
     sweep = sweep_type(scenario, seed)
+    sweep.can_align = True
     return sweep.run_rounds(), sweep.held_seconds / 3600
 
 

@@ -159,7 +159,7 @@ class AsyncAgent:
 
     @property
     def is_held(self) -> bool:
-        """Whether a new trial would wait."""
+        """Whether a new trial would wait for the end of a hold."""
         return self._machine.blocks_trials
 
     @property
@@ -278,7 +278,7 @@ class AsyncAgent:
                 self._offline_flag.set_flag(False)
 
     def trial(self) -> contextlib.AbstractAsyncContextManager[Trial]:
-        """Return the context of one trial. Entering it waits out a hold, never the network.
+        """Return the context of one trial. Entering it waits for a hold or a train's cell, never the network.
 
         The tuner may change parameters only inside a trial.
         """
@@ -286,25 +286,50 @@ class AsyncAgent:
 
     async def begin_trial(self) -> Trial:
         """Like entering `trial()`. The caller must pass the result to `end_trial`, once."""
-        machine = self._machine
-        if self._driver and machine.blocks_trials:
-            await self._driver.wait_until(lambda: not machine.blocks_trials)
+        machine, alignment = self._machine, self._machine.alignment
+        earlier_wait_seconds = alignment.total_wait_seconds
+        if self._driver and (machine.blocks_trials or alignment.has_rounds):
+            await self._wait_for_trial(self._driver)
         if self._driver is None or self._driver.is_stopped:
             raise RuntimeError(f"the agent of loop {self.loop_id!r} is not running")
         machine.tuner.running_trial_count += 1
         machine.tuner.trial_started_at = now = self._clock.get_time()
+        if machine.tuner.running_trial_count == 1:
+            alignment.record_trial_start(now)
         if now < machine.tuner.first_trial_started_at:
             machine.tuner.first_trial_started_at = now
-        return Trial(machine, self._clock, now)
+        return Trial(machine, self._clock, now, alignment.total_wait_seconds - earlier_wait_seconds)
+
+    async def _wait_for_trial(self, driver: Driver) -> None:
+        machine, alignment = self._machine, self._machine.alignment
+
+        def must_wait() -> bool:
+            now = self._clock.get_time()
+            return not driver.is_stopped and (machine.blocks_trials or alignment.find_write_time(now) > now)
+
+        if not machine.blocks_trials:
+            alignment.hold_deadline = math.inf  # The tuner was free after its last hold.
+        alignment.start_wait()
+        try:
+            while must_wait():  # A slow event loop can miss the interval in which a trial may start.
+                if alignment.has_rounds:
+                    alignment.is_waiting = True
+                    self._advance_machine()
+                await driver.wait_until(lambda: not (machine.blocks_trials or alignment.is_waiting))
+        finally:
+            alignment.end_wait(self._clock.get_time())
 
     def end_trial(self, trial: Trial) -> None:
         trial.freeze_result()
         machine = self._machine
         machine.tuner.running_trial_count -= 1
+        if not machine.tuner.running_trial_count:
+            machine.alignment.record_trial_end(self._clock.get_time())
         if machine.actuator.move:
             machine.tuner.trial_ended_at = self._clock.get_time()
         if machine.blocks_trials or (machine.recovery.is_state_unknown and machine.tuner.values):
             self._advance_machine()
+        self._report_latency_change()
 
     def record_parameters(self, values: Mapping[str, float]) -> None:
         """Report values that the tuner has just applied. Optional with `read_parameters`.
@@ -314,16 +339,23 @@ class AsyncAgent:
         machine, tuner = self._machine, self._machine.tuner
         if is_inside_apply(self.loop_id) or (machine.actuator.move and not tuner.running_trial_count):
             return  # A call from within `apply`: a push must never become the values to restore.
-        converted, now = convert_parameters(values), self._clock.get_time()
-        tuner.record_values(converted, now)
+        machine.alignment.record_trial_write(self._record_values(values))
+        self._report_latency_change()
+
+    def _record_values(self, values: Mapping[str, float]) -> float:
+        """Return the current time."""
+        machine, converted, now = self._machine, convert_parameters(values), self._clock.get_time()
+        machine.tuner.record_values(converted, now)
         machine.context.resolution.observe_values(values)
         machine.trial_reporter.history.append_trial(now, converted)
+        return now
 
     def record_unresolved_write(self) -> None:
         """Report that a trial's write has failed and may still take effect. A hold waits for that."""
         machine, now = self._machine, self._clock.get_time()
         machine.tuner.unresolved_until = now + machine.context.configuration.assumed_apply_seconds
         machine.trial_reporter.history.append_unknown_entry(now)
+        machine.alignment.record_trial_write(now)
 
     def announce_parameters(self, values: Mapping[str, float]) -> None:
         """Report values that the tuner has chosen, for a wrapper that cannot see what it applies.
@@ -436,6 +468,13 @@ class AsyncAgent:
 
     def _create_driver(self) -> Driver:
         return Driver(self._machine, self._callbacks, self._clock)
+
+    def _report_latency_change(self) -> None:
+        alignment = self._machine.alignment
+        if alignment.has_new_latency:
+            alignment.has_new_latency = False
+            if self._machine.can_align != self._machine.reported_can_align:
+                self._advance_machine()
 
     def _advance_machine(self) -> None:
         if self._driver:

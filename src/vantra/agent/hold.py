@@ -16,6 +16,7 @@ from enum import IntEnum, auto
 from msgspec.structs import replace
 
 from vantra.agent.actuator import Actuator, Move
+from vantra.agent.alignment import Alignment
 from vantra.agent.context import Call, CallKind, Context
 from vantra.agent.controller import Controller
 from vantra.agent.late_samples import LateSamples
@@ -60,6 +61,7 @@ class LocalHold:
         outbox: Outbox,
         late_samples: LateSamples,
         tuner: TunerState,
+        alignment: Alignment,
         round_id: int,
         plan: Hold,
         experiments: tuple[Experiment, ...],
@@ -71,6 +73,7 @@ class LocalHold:
         self._outbox = outbox
         self._late_samples = late_samples
         self._tuner = tuner
+        self._alignment = alignment
         self.round_id = round_id
         self.plan = plan
         self.experiments = experiments
@@ -131,6 +134,8 @@ class LocalHold:
         if self.phase >= HoldPhase.EXITING:
             return
         skip_reason = reason or VoidReason.NOT_STARTED
+        if reason and self.marker:  # Unlike the planned end, this time may depend on a train's draw (P6).
+            self._alignment.record_write(self._context.now, self._context.now)
         if self.phase is HoldPhase.HELD:
             if self._monitor and (reason or not self._is_verified_to_end()):
                 self._valid_until, reason = self._monitor.verified_at, reason or VoidReason.ACTUATOR_ERROR
@@ -183,7 +188,8 @@ class LocalHold:
 
     def compute_deadline(self) -> float:
         """Return the time by which a hold that starts now must have ended (P7)."""
-        return self._context.now + self._context.configuration.max_hold_seconds * (1 - CLOCK_RATE_MARGIN)
+        start = min(self._context.now, self._alignment.wait_started_at)
+        return start + self._context.configuration.max_hold_seconds * (1 - CLOCK_RATE_MARGIN)
 
     def compute_fall_deadline(self) -> float:
         """Return when a watchdog must take over a push, so that both of its ramps end by the cap."""
@@ -314,7 +320,11 @@ class LocalHold:
                     context.warnings.append("refused a hold: pause_controller failed or timed out")
                     self.end_hold(VoidReason.ACTUATOR_ERROR)
                 return
-            self._drained_at = min(self._drained_at, context.now)
+            if self._drained_at == math.inf:  # The end of the last trial may depend on a train's draw (P6).
+                if not context.poll_deadline(self._alignment.find_write_time(context.now)):
+                    return
+                self._drained_at = context.now
+                self._alignment.record_write(context.now, context.now)
             if context.has_readback and not self._poll_tuner_values():
                 return
             actuator.changed_at = max(actuator.changed_at, tuner.get_last_write_time(context))

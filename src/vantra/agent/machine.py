@@ -9,6 +9,7 @@ import math
 from msgspec.structs import replace
 
 from vantra.agent.actuator import Actuator, Move
+from vantra.agent.alignment import Alignment
 from vantra.agent.clock_sync import ClockSync
 from vantra.agent.context import Call, CallKind, Context
 from vantra.agent.controller import Controller
@@ -66,10 +67,11 @@ class AgentMachine:
         self.recovery = Recovery(context, self.actuator, self.tuner)
         self.neighbors = NeighborPushes(context)
         self.trial_reporter = TrialReporter(context, self.actuator, self.tuner)
+        self.alignment = Alignment(context)
         self.reports_trials = True
         self.recommendation = messages.Recommendation(0, {})
         self.ranges_awaited_until = -math.inf
-        self._node_accepts_trials = False
+        self._node_accepts_trials = self._node_accepts_alignment = False
         self.marker_writer = MarkerWriter(context)
         self.holds: list[LocalHold] = []  # Only the first can be past SCHEDULED.
         self.is_configured = False
@@ -94,6 +96,7 @@ class AgentMachine:
         self._veto_call: Call | None = None
         self._veto_called_at = -math.inf
         self._reported_veto: bool | None = None
+        self.reported_can_align = False
         self._has_had_session = False
         self._disconnected_at = math.inf
         self._violated_since = math.inf
@@ -113,6 +116,10 @@ class AgentMachine:
         """Whether the tuner controls the actuator."""
         is_resuming = self.controller.needs_resume or self.controller.is_calling
         return not self.blocks_trials and self.actuator.move is None and not is_resuming
+
+    @property
+    def can_align(self) -> bool:
+        return self.alignment.is_supported and self.tuner.has_recorded_values(self.context)
 
     @property
     def reacts_to_samples(self) -> bool:
@@ -169,6 +176,7 @@ class AgentMachine:
 
     def build_hello(self) -> messages.Hello:
         round_ids = {*(hold.round_id for hold in self.holds), *self.neighbors.list_unfinished_rounds()}
+        round_ids.update(self.alignment.list_round_ids())
         return messages.Hello(
             self.context.configuration.loop.id,
             self.incarnation,
@@ -201,11 +209,13 @@ class AgentMachine:
         """End the current hold and refuse the scheduled ones."""
         self.has_changed = True
         self._late_samples.finish_observation()
+        self.alignment.cancel_trains()
         for hold in self.holds:
             hold.end_hold(reason)
 
     def end_current_hold(self, reason: VoidReason) -> None:
         self.has_changed = True
+        self.alignment.cancel_trains(before=self.context.service_time)
         if self.holds and self.holds[0].blocks_trials:
             self.holds[0].end_hold(reason)
         elif (
@@ -287,11 +297,13 @@ class AgentMachine:
         self._welcome_version, self._has_had_session = welcome.version, True
         self.sender.acquire_delay_seconds = welcome.acquire_delay_seconds
         self._node_accepts_trials = welcome.accepts_trials
+        self._node_accepts_alignment = welcome.accepts_alignment
         if welcome.epoch != self._epoch:
             self._epoch = welcome.epoch
             self.end_holds(VoidReason.RESTORED)
             self.outbox.clear()
             self.trial_reporter.clear_windows()
+            self.alignment.clear_rounds()
             self.recommendation = replace(self.recommendation, sweep_id=0)
             self._known_rounds.clear()
         previous = context.configuration
@@ -320,6 +332,7 @@ class AgentMachine:
             return
         self.outbox.verify_observations(discrepancy)
         self.neighbors.add_clock_error(discrepancy)
+        self.alignment.add_clock_error(discrepancy)
         if self.sender.push:
             self.sender.push.add_clock_error(discrepancy)
         if self.holds:
@@ -358,6 +371,9 @@ class AgentMachine:
             return
         if assignment.report_window and self.reports_trials:
             self.trial_reporter.add_window(round_id, assignment.report_window)
+        if assignment.aligned_trains:
+            is_accepted = self.can_align and not (self.stop_ids or self._is_closing)
+            self.alignment.add_round(round_id, assignment.aligned_trains if is_accepted else ())
         if context.clock.compute_error(context.now) > context.configuration.settings.trial_seconds / 10:
             context.needs_clock_sync = True
         if assignment.hold is None:
@@ -370,6 +386,7 @@ class AgentMachine:
             self.outbox,
             self._late_samples,
             self.tuner,
+            self.alignment,
             round_id,
             assignment.hold,
             assignment.experiments,
@@ -385,6 +402,7 @@ class AgentMachine:
         self._known_rounds[round_id] = True
         self.neighbors.cancel_round(round_id)
         self.trial_reporter.cancel_round(round_id)
+        self.alignment.cancel_trains(round_id)
         for hold in self.holds:
             if hold.round_id == round_id:
                 hold.end_hold(VoidReason.CANCELLED)
@@ -475,6 +493,8 @@ class AgentMachine:
             was_recovering = self.recovery.is_active
             self.recovery.advance(has_emergency_stop=bool(self.stop_ids))
             self._must_report_availability |= was_recovering and not self.recovery.is_active
+            if was_recovering or self.recovery.is_active:  # It writes at any time.
+                self.alignment.cancel_trains(before=context.service_time)
         elif hold and hold.phase is HoldPhase.HELD:
             self.recovery.is_state_unknown = False
         if had_control:
@@ -504,6 +524,10 @@ class AgentMachine:
         if self.blocks_trials:  # A hold is not ordinary operation.
             self.trial_reporter.cancel_round(OPERATION_ROUND_ID)
         self.trial_reporter.advance(can_send=self.is_connected and self._node_accepts_trials)
+        if hold:
+            self.alignment.hold_deadline = hold.deadline
+        is_held = hold is not None and hold.phase > HoldPhase.DRAINING
+        self.alignment.advance(is_held, can_send=self.is_connected and self._node_accepts_alignment)
         self._send_reports()
 
     def _is_marker_sufficient(self, move: Move) -> bool:
@@ -611,10 +635,13 @@ class AgentMachine:
         if not self.is_connected:
             return
         self._must_report_availability |= self.tuner.has_veto != self._reported_veto
+        self._must_report_availability |= self.can_align != self.reported_can_align
         if self._must_report_availability and not self.recovery.blocks_trials:
             self._must_report_availability, self._reported_veto = False, self.tuner.has_veto
-            context.messages.append(
-                messages.Availability(max(0.0, self.tuner.rest_until - context.now), self.tuner.has_veto)
+            rest_seconds, self.reported_can_align = (
+                max(0.0, self.tuner.rest_until - context.now),
+                self.can_align,
             )
+            context.messages.append(messages.Availability(rest_seconds, self.tuner.has_veto, self.can_align))
         self.outbox.send_due_messages()
         self._clock_sync.send_due_request(self.blocks_trials or self._monitor_origin is not None)

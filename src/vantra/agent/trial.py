@@ -7,9 +7,21 @@ from vantra.clock import Clock
 class Trial:
     """Inside the `with` block, the properties cover the trial so far; afterwards, all of it."""
 
-    __slots__ = ("_clock", "_machine", "_neighbor_result", "_settling_result", "_started_at")
+    __slots__ = (
+        "_clock",
+        "_machine",
+        "_neighbor_result",
+        "_settling_result",
+        "_started_at",
+        "alignment_seconds",
+    )
 
-    def __init__(self, machine: AgentMachine, clock: Clock, started_at: float) -> None:
+    def __init__(
+        self, machine: AgentMachine, clock: Clock, started_at: float, alignment_seconds: float = 0.0
+    ) -> None:
+        self.alignment_seconds = (
+            alignment_seconds  # For which it waited for a train's cell, outside of holds.
+        )
         self._machine = machine
         self._clock = clock
         self._started_at = started_at

@@ -5,6 +5,7 @@ from collections.abc import AsyncIterator
 from contextlib import suppress
 
 from vantra.clock import sleep_for
+from vantra.coordinator.analysis.alignments import ALIGNMENT_PREFIX
 from vantra.coordinator.analysis.hold_context import CONTAMINATION_SECONDS, HOLD_PREFIX
 from vantra.coordinator.analysis.outcomes import REPORT_PREFIX
 from vantra.coordinator.membership.election import Leadership
@@ -72,7 +73,7 @@ class Maintenance:
         await self._commit_deletes(self._list_incident_deletes())
         finished = [
             (prefix, round_id)
-            for prefix in (LEASE_PREFIX, HOLD_PREFIX, REPORT_PREFIX)
+            for prefix in (LEASE_PREFIX, HOLD_PREFIX, ALIGNMENT_PREFIX, REPORT_PREFIX)
             async for round_id in self._iterate_round_ids(prefix)
             if round_id != RESTORE_ROUND_ID
             and self._plans.get_round(round_id) is None

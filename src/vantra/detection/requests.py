@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from vantra.detection.channel import CERTAIN_SCORE, ChannelState
 from vantra.detection.confirmation import budget
+from vantra.detection.confirmation.aligned import offer_aligned_train
 from vantra.detection.confirmation.raw_trains import is_train_paired, shape_raw_train
 from vantra.detection.confirmation.relayed_sizes import MAX_RELATIVE_ERROR, is_sizing_exposed
 from vantra.detection.evidence import Neighbor, Table
@@ -427,5 +428,6 @@ def build_payload(ledger: Ledger) -> bytes:
         paired_trains=tuple(
             x for x, y in suspects.items() if is_train_paired(ledger.channels[y.channel], y.test)
         ),
+        aligned_trains=tuple(filter(None, (offer_aligned_train(ledger, x) for x in suspects.values()))),
     )
     return demand.encode_payload(payload)

@@ -7,6 +7,7 @@ import numpy as np
 
 from vantra.detection.channel import REFUTING_FAILURE_COUNT, ChannelState
 from vantra.detection.confirmation import budget
+from vantra.detection.confirmation.aligned import AlignedTrains
 from vantra.detection.confirmation.relayed_sizes import (
     discard_relayed_sizes,
     is_sizing_exposed,
@@ -80,6 +81,7 @@ class _HoldAnalyzer:
         ]
         # They are fixed before this hold's readings are used, so they are independent of its draws.
         self.suspects = ledger.select_suspects()
+        self.aligned = AlignedTrains(ledger, observation, context, self.pushes, self.suspects)
         self.grants = dict(self.hold.false_alarm_grants)  # By sender id. Each is spent at most once.
         ledger.evidence.false_alarm_account.granted += math.fsum(self.grants.values())
         self.empty_senders: set[int] = set()
@@ -124,6 +126,8 @@ class _HoldAnalyzer:
                 self._analyze_channel(
                     index, builder, [x for x in self.pushes if not x.resources.isdisjoint(resources)]
                 )
+        for experiment in self.aligned.untested:  # Relays can make any reason for that depend on the draw.
+            self._charge_train(experiment.sender)
         for sender in (self.measured_senders | self.empty_senders) - waiting:
             pair = ledger.pairs[sender]
             pair.experiment_count += 1
@@ -165,16 +169,21 @@ class _HoldAnalyzer:
 
     def _charge_aborted_trains(self) -> None:
         """Spend the level of each train that was granted, and then voided for a selective reason."""
-        ledger = self.ledger
         for lease in self.context.leases:
             is_aborted = (
                 lease.void_reason in SELECTIVE_VOID_REASONS and lease.state is not LeaseState.CANCELLED
             )
             if is_aborted and lease.experiment_id in self.hold.confirmations:
-                sender = ledger.sender_indexes.get(lease.sender, -1)
-                if self.suspects.pop(sender, None):
-                    rate, grant = ledger.settings.false_alarm_rate, self.grants.pop(lease.sender, 0.0)
-                    budget.charge_aborted_train(ledger.evidence, ledger.pairs[sender], rate, grant)
+                self._charge_train(lease.sender)
+        for experiment in self.aligned.list_unproven_trains():
+            self.voids.setdefault(experiment.id, VoidReason.REQUIRED_LOOP_NOT_HELD)
+            self._charge_train(experiment.sender)
+
+    def _charge_train(self, sender_id: str) -> None:
+        ledger, sender = self.ledger, self.ledger.sender_indexes.get(sender_id, -1)
+        if self.suspects.pop(sender, None):
+            rate, grant = ledger.settings.false_alarm_rate, self.grants.pop(sender_id, 0.0)
+            budget.charge_aborted_train(ledger.evidence, ledger.pairs[sender], rate, grant)
 
     def _close_attenuated_couplings(self) -> None:
         """A push at a smaller amplitude cannot refute a confirmed coupling, or complete its effects."""
@@ -350,7 +359,10 @@ class _HoldAnalyzer:
                 continue
             if push.experiment.amplitude < pair.amplitude or not channel.tests["score"][suspect.test]:
                 continue
+            if self.aligned.has_untested_predecessor(push.experiment):
+                continue
             unheld = self._list_unheld_loops(channel, push, train)
+            unheld -= self.aligned.bystanders.get(push.experiment.id, set())
             is_required = ledger.mark_required_senders(channel)
             # A change of the fleet has ended the holds of the others, which the verdict names.
             required = (ledger.sender_indexes[x] for x in unheld - self.reconfigured_senders)
@@ -361,7 +373,8 @@ class _HoldAnalyzer:
             if pair.attempt and (pair.attempt.channel, pair.attempt.probe) == (index, probe):
                 unheld.update(pair.attempt.unheld_loops)
             readings, grant = self._cut_later_trains(validated, train), self.grants.pop(pair.sender, 0.0)
-            if result := confirm_suspect(ledger, suspect, readings, look, push, train, grant):
+            log_ratios = self.aligned.take_log_ratios(push.experiment.id)
+            if result := confirm_suspect(ledger, suspect, readings, look, push, train, grant, log_ratios):
                 earlier = pair.unheld_loops if len(result[1]) > 1 else ()  # Of the attempt's other trains.
                 pair.unheld_loops = sorted({*earlier, *unheld, *self._list_unavailable_loops(channel)})
                 channel.model.neighbors.setdefault(sender, Neighbor()).is_confirmed = True

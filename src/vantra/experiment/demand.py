@@ -103,6 +103,9 @@ class DemandPayload(msgspec.Struct, frozen=True, array_like=True, gc=False):
     grants: tuple[tuple[int, float, bool], ...] = ()
     has_rule_ids: bool = False  # Whether the stored `requests` have their last column. Encoding sets it.
     paired_trains: tuple[int, ...] = ()  # Senders whose trains should alternate between `PAIRED_PROBES`.
+    # A suspect's sender whose bystanders may align their trials, the nats that each cell of such a train
+    # yields, and its level without a loan.
+    aligned_trains: tuple[tuple[int, float, float], ...] = ()
 
 
 _PAYLOAD_DECODER = msgspec.msgpack.Decoder(DemandPayload)

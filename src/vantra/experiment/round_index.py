@@ -2,12 +2,14 @@
 
 from collections import defaultdict
 from collections.abc import Iterable
+from functools import cached_property
 
 from msgspec.structs import replace
 
 from vantra.fleet.compatibility import is_harmless_edit
 from vantra.fleet.model import Loop
 from vantra.fleet.topology import Topology
+from vantra.protocol.alignment import AlignedTrain
 from vantra.protocol.messages import Assignment
 from vantra.protocol.rounds import Experiment, RoundPlan
 
@@ -48,6 +50,17 @@ class RoundIndex:
         senders = (topology.loops[sender] for sender in self._by_sender)
         self._transitions = {x.id: (x.compute_ramp_seconds(), x.min_dwell_seconds) for x in senders}
 
+    @cached_property
+    def aligned_trains(self) -> dict[str, list[AlignedTrain]]:
+        """By bystander, the trains with which it aligns its trials."""
+        trains: dict[str, list[AlignedTrain]] = {}
+        for experiment in self.plan.experiments:
+            if design := experiment.train:
+                train = AlignedTrain(experiment.id, design.start, design.cell_seconds, design.cell_count)
+                for loop_id in experiment.aligned_loops:
+                    trains.setdefault(loop_id, []).append(train)
+        return trains
+
     def get_closing_seconds(self, sender: str) -> float:
         """Return a neutral phase that suffices for every receiver of `sender`: their longest trial."""
         topology, cache = self.topology, self._max_trial_seconds
@@ -77,7 +90,7 @@ class RoundIndex:
         """Return the loops that have an assignment in the `current` fleet, by default that of the plan."""
         receivers = (current or self.topology).receivers_by_resource
         observers = (receivers.get(resource, ()) for resource in self._by_resource)
-        return sorted(set(self.holds).union(self.report_windows, *observers))
+        return sorted(set(self.holds).union(self.report_windows, self.aligned_trains, *observers))
 
     def build_assignment(self, loop_id: str, current: Loop | None = None) -> Assignment | None:
         """Return the loop's part of the round, or None if the round does not affect it.
@@ -96,7 +109,7 @@ class RoundIndex:
         return_seconds = 0.0
         for experiment in experiments:
             if experiment.sender == loop_id:
-                own_experiments.append(experiment)
+                own_experiments.append(replace(experiment, aligned_loops=()))
                 continue
             ramp_seconds, dwell_seconds = self._transitions[experiment.sender]
             return_seconds = max(return_seconds, ramp_seconds + dwell_seconds)
@@ -108,7 +121,8 @@ class RoundIndex:
         hold, report_window = self.holds.get(loop_id), self.report_windows.get(loop_id)
         if not is_planned:
             hold, report_window, own_experiments = None, None, []
-        if not (hold or windows or report_window):
+        aligned_trains = tuple(self.aligned_trains.get(loop_id, ()))
+        if not (hold or windows or report_window or aligned_trains):
             return None
         if hold:  # Only the analysis needs these lists, which can name hundreds of loops.
             hold = replace(
@@ -127,4 +141,5 @@ class RoundIndex:
             reaction_seconds,
             report_window=report_window,
             return_seconds=return_seconds,
+            aligned_trains=aligned_trains,
         )

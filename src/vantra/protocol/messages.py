@@ -9,6 +9,7 @@ import math
 import msgspec
 
 from vantra.fleet.model import Loop, Settings
+from vantra.protocol.alignment import AlignedTrain, AlignmentRecord
 from vantra.protocol.records import AppliedPulse, Observation, TrialLog, VoidReason
 from vantra.protocol.rounds import Experiment, Hold
 
@@ -77,6 +78,7 @@ class Availability(Message, frozen=True):
     rest_seconds: float
     # True from a veto of `can_participate` until that allows holds again, and then False. None before any.
     has_veto: bool | None = None
+    can_align: bool = False  # Whether it can follow `Assignment.aligned_trains`.
 
 
 class AcquireLease(Message, frozen=True):
@@ -160,6 +162,13 @@ class ReportTrials(Message, frozen=True):
     log: TrialLog
 
 
+class ReportAlignment(Message, frozen=True):
+    """Sent once, unanswered, when the last of `Assignment.aligned_trains` has ended or is given up."""
+
+    round_id: int
+    record: AlignmentRecord
+
+
 class StopConfirmed(Message, frozen=True):
     """The reply to each `StopState`. Unless `stop_ids` is empty, the loop neither pushes nor holds."""
 
@@ -178,6 +187,7 @@ class Welcome(Message, frozen=True):
     accepts_trials: bool = False  # Whether the node can decode `ReportTrials`.
     accepts_repeated_reports: bool = False  # Whether it applies `GuardrailViolation.age_seconds`.
     has_recommendation: bool = False  # Whether a `Recommendation` follows at once.
+    accepts_alignment: bool = False  # Whether the node can decode `ReportAlignment`.
 
 
 class NotReady(Message, frozen=True):
@@ -226,6 +236,7 @@ class Assignment(Message, frozen=True):
     report_window: tuple[float, float] | None = None
     # The longest dwell time plus ramp of those senders, by which a push may outlast its cancellation.
     return_seconds: float = 0.0
+    aligned_trains: tuple[AlignedTrain, ...] = ()  # Only for a loop that has sent `Availability.can_align`.
 
 
 class CancelRound(Message, frozen=True):
@@ -308,6 +319,7 @@ AgentMessage = (
     | GuardrailViolation
     | SubmitObservation
     | ReportTrials
+    | ReportAlignment
     | StopConfirmed
 )
 CoordinatorMessage = (
@@ -338,6 +350,9 @@ def is_valid_assignment(assignment: Assignment) -> bool:
     """Return whether each experiment has a pulse, and each interval is finite and ordered."""
     intervals = [(pulse.start, pulse.end) for e in assignment.experiments for pulse in e.pulses]
     intervals += assignment.neighbor_pushes
+    intervals += [(train.start, train.end) for train in assignment.aligned_trains]
+    if any(train.cell_seconds <= 0 for train in assignment.aligned_trains):
+        return False
     if assignment.report_window:
         intervals.append(assignment.report_window)
     if assignment.hold:

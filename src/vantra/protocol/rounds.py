@@ -27,6 +27,7 @@ class HoldRole(StrEnum):
     SETTLING = "settling"  # It waits for the effects of its exploration to end, which includes washouts.
     NOISY_NEIGHBOR = "noisy_neighbor"  # Its exploration would disturb a receiver.
     BYSTANDER = "bystander"  # It could relay a train.
+    ALIGNMENT = "alignment"  # It could relay a train, and its next trial waits for the end of a cell.
     IDLE = "idle"  # It is between two of its jobs.
     HANDOVER = "handover"  # Its agent takes over from the tuner, or hands back.
     UNKNOWN = "unknown"
@@ -81,6 +82,7 @@ class Experiment(msgspec.Struct, frozen=True, array_like=True):
     # fraction of the way to an extreme.
     push_values: tuple[dict[str, float], ...] = ()
     is_sustained: bool = False  # In a diagnosis, its last pulse is as long as the hold cap allows.
+    aligned_loops: tuple[str, ...] = ()  # Bystanders of its train that align their trials instead of holding.
 
     def compute_pulse_values(self, loop: Loop) -> list[dict[str, float]]:
         """Return all parameters of each pulse, or nothing if `loop` does not allow one of the pulses."""

@@ -31,6 +31,10 @@ _Event = tuple[float, Callable[[float], None]]
 class IdealSweep:
     """`scenario` must have no fenced actuator, because pushes carry no token."""
 
+    # Whether bystanders may align their trials instead of holding. They then explore as at any other time,
+    # and never wait, which is equivalent only because they do not react.
+    can_align = False
+
     def __init__(self, scenario: Scenario, seed: int) -> None:
         self.topology = Topology(scenario.fleet)
         self.plant = Plant(scenario, seed)
@@ -93,7 +97,8 @@ class IdealSweep:
 
     def _plan_requests(self, demands: Mapping[str, ReceiverDemand], start: float) -> RoundPlan | None:
         rest_seconds = self.topology.settings.min_rest_seconds
-        rests = {x: LoopConstraint(available_at=end + rest_seconds) for x, end in self._hold_ends.items()}
+        ends = dict.fromkeys(self.topology.loops, -rest_seconds) | self._hold_ends
+        rests = {x: LoopConstraint(end + rest_seconds, can_align=self.can_align) for x, end in ends.items()}
         remaining_seconds = self._sweep_start + DEFAULT_DEADLINE_SECONDS - self.time
         request = RoundRequest(
             round_id=self._round_id,
@@ -120,12 +125,14 @@ class IdealSweep:
         for time, run_event in sorted(events, key=lambda event: event[0]):
             run_event(time)
         self.time, index, results = plan.end, RoundIndex(self.topology, plan), []
+        misaligned_loops = self.list_misaligned_loops(plan)
         for hold in plan.holds:
             reaching = [
                 leases[x.id] for x in index.list_reaching_experiments(hold.loop) if x.start < hold.end
             ]
             required = filter(None, map(observations.get, hold.required_loops))
-            context = HoldContext(index, reaching, {x.loop: (x.start, x.end) for x in required}, logs)
+            holds = {x.loop: (x.start, x.end) for x in required}
+            context = HoldContext(index, reaching, holds, logs, misaligned_loops=misaligned_loops)
             results.append((observations[hold.loop], context))
         return results
 
@@ -136,6 +143,9 @@ class IdealSweep:
 
     def list_applied_pulses(self, experiment: Experiment) -> Sequence[Pulse]:
         return experiment.pulses
+
+    def list_misaligned_loops(self, plan: RoundPlan) -> Mapping[str, Sequence[str]]:
+        return {x.id: () for x in plan.experiments if x.aligned_loops}
 
     def _schedule_hold(self, hold: Hold, events: list[_Event]) -> Observation:
         """Return the observation, whose readings are appended as `events` run."""

@@ -11,6 +11,7 @@ VERDICTS_FILE = "verdicts.jsonl"
 ACTUATIONS_FILE = "actuations.jsonl"
 FAULTS_FILE = "faults.jsonl"
 CHANGES_FILE = "changes.jsonl"
+WAITS_FILE = "waits.jsonl"
 
 Mode = Literal["optimize", "hold", "push", "absent"]
 RowT = TypeVar("RowT")
@@ -21,6 +22,14 @@ class ActuationRow(msgspec.Struct, frozen=True, gc=False):
     loop: str
     mode: Mode
     token: int | None = None
+
+
+class WaitRow(msgspec.Struct, frozen=True, gc=False):
+    """A trial waited to be aligned. The waits on both sides of a hold share one row."""
+
+    start: float
+    end: float
+    loop: str
 
 
 class FaultRow(msgspec.Struct, frozen=True, gc=False):
@@ -72,6 +81,7 @@ class RunRecord:
     actuations: list[ActuationRow] = dataclasses.field(default_factory=list)
     faults: list[FaultRow] = dataclasses.field(default_factory=list)
     changes: list[ChangeRow] = dataclasses.field(default_factory=list)
+    waits: list[WaitRow] = dataclasses.field(default_factory=list)
 
 
 def write_rows(path: Path, rows: Iterable[object]) -> None:
@@ -92,10 +102,11 @@ def read_rows(path: Path, row_type: type[RowT]) -> Iterator[RowT]:
 
 
 def load_run_record(directory: Path) -> RunRecord:
-    faults_path, changes_path = directory / FAULTS_FILE, directory / CHANGES_FILE
+    faults_path, changes_path, waits_path = (directory / x for x in (FAULTS_FILE, CHANGES_FILE, WAITS_FILE))
     return RunRecord(
         list(read_rows(directory / VERDICTS_FILE, VerdictRow)),
         list(read_rows(directory / ACTUATIONS_FILE, ActuationRow)),
         list(read_rows(faults_path, FaultRow)) if faults_path.exists() else [],
         list(read_rows(changes_path, ChangeRow)) if changes_path.exists() else [],
+        list(read_rows(waits_path, WaitRow)) if waits_path.exists() else [],
     )

@@ -110,6 +110,7 @@ def score_run(scenario: Scenario, record: RunRecord, fleets: FleetTimeline | Non
     transient_ids |= scenario.plant.list_changed_loops("remove", end_time)
     _score_verdicts(score, scenario, topology, verdicts, transient_ids)
     _score_holds(score, topology, timeline, _count_peak_loops(scenario, end_time))
+    score.held_loop_hours += sum(row.end - row.start for row in record.waits) / 3600
     _score_changes(score, scenario, record, end_time)
     _score_pushes(score, fleets, timeline)
     evidence = EvidenceChecker(fleets, timeline, record)

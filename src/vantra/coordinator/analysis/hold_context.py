@@ -7,6 +7,7 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from vantra.clock import sleep_for
+from vantra.coordinator.analysis.alignments import RoundAlignments
 from vantra.coordinator.errors import InvalidMessageError
 from vantra.coordinator.membership.presence import Presence
 from vantra.coordinator.membership.service_clock import ServiceClock
@@ -66,6 +67,9 @@ class HoldContextReader:
             MIN_OBSERVATION_TIMEOUT_TRIALS * self._settings.trial_seconds,
             timing.report_timeout_seconds * clock.speed,
         )
+        self.alignments = RoundAlignments(
+            index, store, clock, self._poll_seconds, self.report_timeout_seconds
+        )
         self._required_loops = set[str]().union(*(hold.required_loops for hold in index.plan.holds))
         self._final_leases: dict[str, Lease] = {}
         self._sender_holds: dict[str, tuple[float, float]] = {}  # By experiment id, as reported to this node.
@@ -101,9 +105,10 @@ class HoldContextReader:
             return HoldContext(self._index, [], {})
         leases = await self._wait_for_leases(observation)
         reported_holds = await self._wait_for_holds(observation)
+        misaligned_loops = await self.alignments.read_misaligned_loops(observation.loop, leases)
         async with self._read_limit:
             leases += await self._read_other_leases(observation)
-        return HoldContext(self._index, leases, reported_holds)
+        return HoldContext(self._index, leases, reported_holds, misaligned_loops=misaligned_loops)
 
     async def _publish_sender_hold(
         self, experiments: list[Experiment], interval: tuple[float, float]

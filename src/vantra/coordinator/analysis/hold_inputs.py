@@ -36,6 +36,7 @@ class _Context(msgspec.Struct, array_like=True):
     plan: RoundPlan
     leases: Sequence[Lease]
     reported_holds: Mapping[str, tuple[float, float]]
+    misaligned_loops: Mapping[str, Sequence[str]] = {}
 
 
 class HoldInputs(msgspec.Struct, frozen=True, array_like=True):
@@ -59,6 +60,7 @@ def encode_inputs(packed: PackedObservation, context: HoldContext) -> HoldInputs
         _select_plan(index, loop_id, planned.loop_ids),
         context.leases,
         context.reported_holds,
+        context.misaligned_loops,
     )
     logs = context.trial_logs.encoded_logs if isinstance(context.trial_logs, EncodedTrialLogs) else {}
     return HoldInputs(packed.data, zlib.compress(msgspec.msgpack.encode(selected), zlib.Z_BEST_SPEED), logs)
@@ -72,6 +74,7 @@ def decode_inputs(inputs: HoldInputs) -> tuple[Observation, HoldContext]:
         context.reported_holds,
         EncodedTrialLogs(inputs.trial_logs),
         context.current.build_topology() if context.current else None,
+        context.misaligned_loops,
     )
 
 

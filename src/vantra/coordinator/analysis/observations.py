@@ -29,6 +29,7 @@ from vantra.coordinator.statistics import Statistics
 from vantra.coordinator.tasks import retry_store_errors
 from vantra.coordinator.timing import CoordinatorTiming
 from vantra.experiment.round_index import RoundIndex
+from vantra.protocol.alignment import AlignmentRecord
 from vantra.protocol.messages import HoldProgress, ObservationProcessed
 from vantra.protocol.records import Observation, TrialLog, VoidReason
 from vantra.store.batch_writer import BatchWriter
@@ -126,6 +127,14 @@ class ObservationRouter:
             await retry_store_errors(
                 lambda: logs.publish_log(loop_id, log, since), self._timing.retry_seconds
             )
+
+    async def process_alignment(
+        self, loop_id: str, incarnation: str, round_id: int, record: AlignmentRecord
+    ) -> None:
+        since = await self._read_sole_writer_time(loop_id, incarnation)
+        if active_round := self._feed.rounds.get(round_id):
+            alignments = self._open_round(active_round).reader.alignments
+            alignments.publish_record(loop_id, record, since, self._writer)
 
     async def process_observation(
         self, loop_id: str, incarnation: str, packed: PackedObservation

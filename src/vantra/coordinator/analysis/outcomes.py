@@ -5,6 +5,7 @@ from collections import Counter
 
 import msgspec
 
+from vantra.coordinator.analysis.alignments import read_wait_seconds
 from vantra.experiment.round_index import RoundIndex
 from vantra.leasing.rules import compute_push_end
 from vantra.protocol.records import LeaseState, VoidReason
@@ -32,7 +33,8 @@ class RoundOutcome(msgspec.Struct, frozen=True):
     experiment_voids: dict[str, VoidReason]  # By experiment id; the others were completed.
     pulse_counts: dict[str, int]  # By sender: the planned pulses and the late writes of every granted lease.
     receiver_voids: dict[VoidReason, int]
-    voided_push_ends: dict[str, float]  # As in `RoundUsage`.
+    voided_push_ends: dict[str, float]  # This and the next are as in `RoundUsage`.
+    wait_seconds: dict[str, float] = {}
 
 
 _CODEC = Codec(HoldReport)
@@ -73,4 +75,5 @@ class Outcomes:
             dict(pulse_counts),
             dict(receiver_voids),
             {x: push_ends[x] for x in experiment_voids if push_ends[x] < math.inf},
+            await read_wait_seconds(self._store, round_index),
         )

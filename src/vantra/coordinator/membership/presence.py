@@ -55,6 +55,7 @@ class LoopPresence(msgspec.Struct, frozen=True, array_like=True, gc=False):
     max_hold_seconds: float | None = None  # As in `Hello`.
     has_veto: bool | None = None  # As in `Availability`.
     unseen_span: tuple[float, float] | None = None  # A process ran trials then, before its first session.
+    can_align: bool = False  # As in `Availability`.
 
 
 def compute_process_id(incarnation: str) -> int:
@@ -103,6 +104,10 @@ class Presence(Observable[[str]]):
 
     def supports_diagnosis(self, loop_id: str) -> bool:
         return any(entry.supports_diagnosis for entry in self._entries.get(loop_id, {}).values())
+
+    def can_align(self, loop_id: str) -> bool:
+        entries = self._entries.get(loop_id, {}).values()
+        return bool(entries) and all(entry.can_align for entry in entries)
 
     def list_process_ids(self, loop_id: str) -> frozenset[int]:
         return frozenset(x for entry in self._entries.get(loop_id, {}).values() for x in entry.process_ids)

@@ -150,6 +150,7 @@ class Session:
             accepts_trials=True,
             has_recommendation=services.recommendations.has_diagnosis(loop.id),
             accepts_repeated_reports=True,
+            accepts_alignment=True,
         )
         if previous is None and not self.hello.is_watchdog:
             for index in services.plans.list_rounds():
@@ -314,11 +315,17 @@ class Session:
                     lambda: services.observations.process_trial_log(loop_id, incarnation, round_id, log),
                     None,
                 )
+            case messages.ReportAlignment(round_id, record):
+                self._start_request(
+                    (messages.ReportAlignment, round_id),
+                    lambda: services.observations.process_alignment(loop_id, incarnation, round_id, record),
+                    None,
+                )
             case messages.RoundReceived(round_id, is_cancelled):
                 if isinstance(self._round_messages.get(round_id), messages.CancelRound) == is_cancelled:
                     self._round_messages.pop(round_id, None)
-            case messages.Availability(rest_seconds, has_veto):
-                self._set_availability(rest_seconds, has_veto, welcome)
+            case messages.Availability(rest_seconds, has_veto, can_align):
+                self._set_availability(rest_seconds, has_veto, can_align, welcome)
             case messages.GuardrailHeartbeat():
                 self._monitor.record_heartbeat(welcome.loop.get_trial_seconds(welcome.settings))
             case messages.GuardrailViolation():
@@ -327,7 +334,7 @@ class Session:
                 self._monitor.record_violation(message, welcome.loop, trial_seconds)
 
     def _set_availability(
-        self, rest_seconds: float, has_veto: bool | None, welcome: messages.Welcome
+        self, rest_seconds: float, has_veto: bool | None, can_align: bool, welcome: messages.Welcome
     ) -> None:
         if not math.isfinite(rest_seconds):
             raise InvalidMessageError(f"rest_seconds must be finite, got {rest_seconds!r}")
@@ -335,10 +342,8 @@ class Session:
         if rest_seconds > welcome.settings.min_rest_seconds + MAX_EXTRA_REST_SECONDS:
             self._services.faults.record_fault(loop_id, f"refuses holds for rest_seconds={rest_seconds:.3g}")
         available_at = self._services.clock.get_time() + rest_seconds if rest_seconds > 0 else 0.0
-        presence.set_local_presence(
-            loop_id,
-            replace(presence.get_local_presence(loop_id), available_at=available_at, has_veto=has_veto),
-        )
+        entry = replace(presence.get_local_presence(loop_id), available_at=available_at, has_veto=has_veto)
+        presence.set_local_presence(loop_id, replace(entry, can_align=can_align))
 
     def _start_request(
         self,

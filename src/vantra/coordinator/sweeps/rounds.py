@@ -247,6 +247,7 @@ class SweepRounds:
             outcome.voided_push_ends if has_guardrails else {},
             plan.planned_seconds,
             plan.false_alarm_charge,
+            outcome.wait_seconds,
         )
         if await self._repository.finish_round(usage, [self._fence, active_round.retained_guard]) is None:
             usage = require_commit(await self._repository.load_usage(plan.id))

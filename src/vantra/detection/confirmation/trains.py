@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from scipy.ndimage import median_filter
 
 from vantra.detection.channel import VISIBLE_SCORE, ChannelState
-from vantra.detection.confirmation import budget, cfar
+from vantra.detection.confirmation import aligned, budget, cfar
 from vantra.detection.confirmation.raw_trains import select_raw_train
 from vantra.detection.evidence import EXPLORER_DTYPE, LOOK_DTYPE, Segment
 from vantra.detection.ledger import Ledger, Suspect
@@ -208,15 +208,18 @@ def confirm_suspect(
     push: CompletedPush,
     train: TrainDesign,
     grant: float,
+    log_ratios: FloatArray | None = None,
 ) -> tuple[cfar.EdgeResult, list[EvidenceTrace]] | None:
     """Spend the pair's level on one train. Return the edges and the attempt's traces if it is a detection.
 
-    A new attempt spends `grant`.
+    A new attempt spends `grant`. An aligned train has `log_ratios`, which replace the ranking of schedules.
     """
     channel, evidence = ledger.channels[suspect.channel], ledger.evidence
     sender, probe, effect = channel.tests[suspect.test].item()[:3]
     boundaries, pair = push.possible_edges.mean(axis=1) - segment.start, ledger.pairs[sender]
     if not (result := _fit_without_draw(channel, segment, look, suspect.test, boundaries)):
+        if log_ratios is not None:  # Through relays, the usable readings can depend on the draw.
+            budget.charge_aborted_train(evidence, pair, ledger.settings.false_alarm_rate, grant)
         return None
     (fit, steps), is_variance = result, bool(channel.tests["is_variance"][suspect.test])
     raw_train = select_raw_train(channel, segment, (sender, probe), boundaries)
@@ -235,14 +238,12 @@ def confirm_suspect(
     equations = _measure_steps(fit, steps, window, _transform_readings(channel, fit, suspect.test))
     if shape:
         equations = equations._replace(compute_changes=_bind_shape(fit, look, shape, boundaries))
-    edges = cfar.evaluate_edges(
-        schedule,
-        raw_train.measure_steps(scale) if raw_train else equations,
-        attempt.sign * abs(effect) / scale,
-        attempt.level,
-        rng,
-        len(attempt.traces) + 1,
-    )
+    tested, train_count = raw_train.measure_steps(scale) if raw_train else equations, len(attempt.traces) + 1
+    if log_ratios is None:
+        size = attempt.sign * abs(effect) / scale
+        edges = cfar.evaluate_edges(schedule, tested, size, attempt.level, rng, train_count)
+    else:
+        edges = aligned.evaluate_edges(schedule, tested, log_ratios, attempt.sign, attempt.level, train_count)
     response = steps @ equations.compute_changes(schedule[None])[0] * (not is_variance)
     trace = _build_trace(ledger, channel, push, fit, response, window)
     if raw_train:

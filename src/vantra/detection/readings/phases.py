@@ -29,6 +29,9 @@ class HoldContext(msgspec.Struct, frozen=True):
     # The fleet version that the receiver's state has, if it is later than that of the round's plan. It needs
     # only the receiver, its resources and their members.
     topology: Topology | None = None
+    # By id of each of `Hold.confirmations`, those of its `Experiment.aligned_loops` without a record that
+    # shows them aligned. An experiment that is missing has no records at all.
+    misaligned_loops: Mapping[str, Sequence[str]] = msgspec.field(default_factory=dict)
 
     @property
     def current_topology(self) -> Topology:

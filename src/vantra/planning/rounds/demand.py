@@ -82,6 +82,7 @@ class Requests(NamedTuple):
     grants: NDArray[np.float32]  # The false-alarm budget for which a confirmation is sized.
     may_borrow: NDArray[np.bool_]  # It can be shorter with a larger grant.
     is_paired: NDArray[np.bool_]  # See `DemandPayload.paired_trains`.
+    is_aligned: NDArray[np.bool_]  # It `holds_relays`, except for the loops that can align their trials.
 
     @property
     def probe_keys(self) -> IntArray:
@@ -163,6 +164,12 @@ class RoundDemand:
         return restricted
 
     def list_possible_relays(self, requests: Requests) -> tuple[IntArray, IntArray]:
+        """Return those of `list_bystanders` that hold for their trains."""
+        rows, loops = self.list_bystanders(requests)
+        is_held = ~(requests.is_aligned[rows] & self.can_align[loops])
+        return rows[is_held], loops[is_held]
+
+    def list_bystanders(self, requests: Requests) -> tuple[IntArray, IntArray]:
         """Return (request index, loop) for each train that `holds_relays` and each loop that can hold.
 
         A clearance bounds the effect of one loop, but a train detects the sum of all that react to it.
@@ -228,6 +235,9 @@ class RoundDemand:
         self.cap_cells: IntArray = (seconds / fleet.cell_seconds + 1e-9).astype(np.int64) * is_available
         self.budget_cells = np.array([c.remaining_budget_seconds for c in constraints]) / fleet.cell_seconds
         self.was_interrupted = np.array([c.was_interrupted for c in constraints], bool)
+        # Loops that wait at the same time would count toward `max_held_fraction`.
+        self.can_align = np.array([c.can_align for c in constraints], bool) & (self.cap_cells > 0)
+        self.can_align &= fleet.settings.max_held_fraction >= 1
         self.round_cells = min(int(self.cap_cells.max(initial=0)), MAX_ROUND_CELLS)
         self.pulse_limits = np.array(
             [
@@ -254,6 +264,7 @@ class RoundDemand:
             (3, len(fleet.senders.values)), bool
         )  # By pair.
         self._grants = np.zeros(len(fleet.senders.values), np.float32)  # By pair.
+        self.alignment_offers: dict[tuple[int, int], tuple[float, float]] = {}  # By receiver and sender.
         self.is_unscreened = np.zeros(len(fleet.channel_loops), bool)  # By channel.
         for index, loop_id in enumerate(fleet.loop_ids):
             summary = request.demands.get(loop_id)
@@ -282,6 +293,9 @@ class RoundDemand:
                         self._is_exposed[fleet.senders.offsets[index] + sender] = True
                     for sender in payload.paired_trains:
                         self._is_paired[fleet.senders.offsets[index] + sender] = True
+                    for sender, information, level in payload.aligned_trains:
+                        key = index, int(fleet.senders.list_row(index)[sender])
+                        self.alignment_offers[key] = information, level
                     if summary.carried_senders and request.remaining_fraction > SHARED_DEADLINE_FRACTION:
                         is_carried[fleet.senders.offsets[index] + summary.carried_senders] = True
         loops = np.array(indexes, np.int64)
@@ -395,6 +409,7 @@ class RoundDemand:
             (counts > 0) * self._grants[pairs],
             (counts > 0) & self._may_borrow[pairs],
             (counts > 0) & self._is_paired[pairs],
+            np.zeros(len(rows), bool),
         )
 
     def _compute_washout_limits(

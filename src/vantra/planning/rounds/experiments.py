@@ -55,6 +55,7 @@ def build_experiments(
     starts: IntArray,
     origin: float,
     rng: np.random.Generator,
+    aligned_loops: Mapping[int, tuple[str, ...]],
 ) -> tuple[Experiment, ...]:
     """Return the experiments by start time. `starts` are the jobs' cells, counted from `origin`."""
     cell_seconds, selected = fleet.cell_seconds, np.array(list(experiment_ids))
@@ -77,9 +78,8 @@ def build_experiments(
         for part, experiment_id in enumerate(experiment_ids[job]):
             start = origin + (cell + part * length // part_count + lead) * cell_seconds
             pulses, train = _build_pulses(blocks[job], start, cell_seconds, rng)
-            experiments.append(
-                Experiment(experiment_id, loop_id, pulses, amplitude, train, concurrency_index)
-            )
+            experiment = Experiment(experiment_id, loop_id, pulses, amplitude, train, concurrency_index)
+            experiments.append(replace(experiment, aligned_loops=aligned_loops.get(job, ())))
     return tuple(sorted(experiments, key=lambda experiment: experiment.start))
 
 

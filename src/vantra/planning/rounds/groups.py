@@ -152,6 +152,10 @@ def _compute_keys(
         is_first_pass, resource_needs[requests.resources], _pool_train_needs(fleet, demand, requests)
     )
     classes = _classify_needs(fleet, demand, requests, pooled_needs)
+    # Aligned trains differ only in their lengths, which cost little. Any other would widen their cells, or
+    # hold its bystanders for longer.
+    has_aligned = (np.bincount(probe_keys, requests.is_aligned) > 0)[probe_keys]
+    classes = np.maximum(classes, is_train & has_aligned) * ~requests.is_aligned
     # A train also serves the retests of its probe, if its cells are wide enough for them.
     shortest = is_train & (classes == 0)
     widths = reduce_groups(

@@ -13,6 +13,7 @@ from vantra.fleet.topology import Topology
 from vantra.leasing.rules import iterate_free_indexes
 from vantra.planning.rounds.account import attribute_held_time
 from vantra.planning.rounds.admission import admit_requests
+from vantra.planning.rounds.alignment import exclude_widened_trains, list_aligned_loops, select_aligned_trains
 from vantra.planning.rounds.arrays import IntArray, gather_rows, reduce_groups
 from vantra.planning.rounds.demand import Requests, RoundDemand
 from vantra.planning.rounds.experiments import assign_experiment_ids, build_experiments, shift_round
@@ -68,8 +69,11 @@ class RoundPlanner:
         fleet = self._fleet
         if not len(requests.senders):
             return None
-        requests = lend_budget(fleet, request.false_alarm_funds, requests)
+        requests = select_aligned_trains(
+            fleet, demand, lend_budget(fleet, request.false_alarm_funds, requests)
+        )
         jobs, request_jobs = shape_jobs(fleet, demand, requests, group_requests(fleet, demand, requests))
+        requests = exclude_widened_trains(requests, request_jobs, jobs)
         problem = build_problem(fleet, demand, requests, request_jobs, jobs)
         if problem is None:
             return None
@@ -110,7 +114,10 @@ class RoundPlanner:
             )
             for loop, (start, end) in zip(loops.tolist(), times.tolist(), strict=True)
         )
-        experiments = build_experiments(fleet, request, jobs, experiment_ids, schedule.starts, origin, rng)
+        aligned_loops = list_aligned_loops(fleet, demand, requests, request_jobs, jobs, schedule)
+        experiments = build_experiments(
+            fleet, request, jobs, experiment_ids, schedule.starts, origin, rng, aligned_loops
+        )
         seconds = attribute_held_time(fleet, demand, requests, request_jobs, jobs, schedule)
         start, end = float(times.min()), float(times.max())
         return RoundPlan(request.round_id, request.sweep_id, start, end, holds, experiments, seconds)
@@ -149,7 +156,7 @@ class RoundPlanner:
         """Return `Hold.confirmations` and `Hold.required_loops` by loop index."""
         confirmations: dict[int, tuple[str, ...]] = {}
         required_loops: dict[int, set[str]] = defaultdict(set)
-        loop_ids, (rows, relays) = self._fleet.loop_ids, demand.list_possible_relays(requests)
+        loop_ids, (rows, relays) = self._fleet.loop_ids, demand.list_bystanders(requests)
         for receiver, loop in np.column_stack([requests.receivers[rows], relays])[is_held[relays]].tolist():
             required_loops[receiver].add(loop_ids[loop])
         rows = np.column_stack([requests.receivers, requests.channels, request_jobs])[

@@ -31,6 +31,7 @@ class LoopConstraint(msgspec.Struct, frozen=True):
     guardrail_margins: GuardrailMargins = GuardrailMargins()
     remaining_budget_seconds: float = math.inf  # For this hold and all later ones of the sweep.
     was_interrupted: bool = False  # Its last hold ended early.
+    can_align: bool = False  # It can align its trials with a train instead of holding.
 
 
 class FalseAlarmFunds(msgspec.Struct, frozen=True):

@@ -8,10 +8,11 @@ from collections.abc import Collection, Mapping
 import msgspec
 
 from vantra.experiment.round_index import RoundIndex
+from vantra.experiment.rule_ids import RuleId
 from vantra.fleet.model import Loop, Settings
 from vantra.planning.sweeps.held_time import add_held_hours
 from vantra.protocol.records import VoidReason
-from vantra.protocol.rounds import HeldTime
+from vantra.protocol.rounds import HeldTime, HoldRole
 from vantra.protocol.sweeps import LoopCost, SweepProgress
 
 DAY_SECONDS = 24 * 3600.0
@@ -51,6 +52,7 @@ class RoundUsage(msgspec.Struct, frozen=True):
     voided_push_ends: dict[str, float] = {}
     planned_seconds: HeldTime = {}  # This and the next are as in `RoundPlan`.
     false_alarm_charge: float = 0.0
+    wait_seconds: dict[str, float] = {}  # By loop id, for aligned trains. It is held time, but needs no rest.
 
 
 def compute_takeover_seconds(loop: Loop, settings: Settings) -> float:
@@ -171,6 +173,7 @@ class SweepLedger:
         self._unavailable_loops: set[str] = set()
         # By loop id, a flat sequence of (end, held seconds, pulse count).
         self._holds: dict[str, array[float]] = {}
+        self._waits: dict[str, array[float]] = {}  # Likewise, for each round's `wait_seconds`.
 
     def add_round(self, usage: RoundUsage) -> None:
         """Count `usage` unless it is already counted. The rounds of one loop must come in order."""
@@ -184,20 +187,27 @@ class SweepLedger:
                 holds = self._holds.get(loop_id) or self._holds.setdefault(loop_id, array("d"))
                 holds.extend((loop_usage.hold_end, loop_usage.held_seconds, loop_usage.pulse_count))
                 self.last_hold_end = max(self.last_hold_end, loop_usage.hold_end)
+        for loop_id, seconds in usage.wait_seconds.items():
+            self._waits.setdefault(loop_id, array("d")).extend((usage.finished_at, seconds, 0))
         if usage.sweep_id != self.sweep_id:
             return
+        for loop_id, seconds in usage.wait_seconds.items():
+            self.accounts.setdefault(loop_id, SweepAccount()).held_seconds += seconds
         for loop_id, loop_usage in usage.loops.items():
             self.accounts.setdefault(loop_id, SweepAccount()).add_usage(loop_usage)
         self.false_alarm_charge += usage.false_alarm_charge
         self._unavailable_loops.update(usage.unavailable_loops)
         totals, loops = self.totals, usage.loops.values()
         held_seconds = sum(loop.held_seconds for loop in loops)
+        wait_seconds = sum(usage.wait_seconds.values())
+        hours = add_held_hours(totals.held_hours_by_rule, usage.planned_seconds, held_seconds)
+        waits: HeldTime = {RuleId.CONFIRMATION.label: {HoldRole.ALIGNMENT: wait_seconds}}
         self.totals = SweepProgress(
             round_count=totals.round_count + 1,
             experiment_count=totals.experiment_count + usage.experiment_count,
             pulse_count=totals.pulse_count + sum(loop.pulse_count for loop in loops),
-            held_loop_hours=totals.held_loop_hours + held_seconds / 3600,
-            held_hours_by_rule=add_held_hours(totals.held_hours_by_rule, usage.planned_seconds, held_seconds),
+            held_loop_hours=totals.held_loop_hours + (held_seconds + wait_seconds) / 3600,
+            held_hours_by_rule=add_held_hours(hours, waits, wait_seconds),
             voids=dict(Counter(totals.voids) + Counter(usage.voids)),
             receiver_voids=dict(Counter(totals.receiver_voids) + Counter(usage.receiver_voids)),
         )
@@ -222,6 +232,9 @@ class SweepLedger:
         return sum(seconds for _, seconds, _ in self.list_holds(loop_id, since))
 
     def list_holds(self, loop_id: str, since: float) -> Collection[tuple[float, float, float]]:
-        """Return the end, held seconds and pulse count of each hold that ended after `since`."""
-        holds = self._holds.get(loop_id, ())
+        """Return the end, held seconds and pulse count of each hold that ended after `since`.
+
+        The waits of one round count as one more hold.
+        """
+        holds = [*self._holds.get(loop_id, ()), *self._waits.get(loop_id, ())]
         return [hold for hold in zip(holds[::3], holds[1::3], holds[2::3], strict=True) if hold[0] > since]

@@ -72,6 +72,8 @@ def list_loop_locks(topology: Topology, loop_id: str) -> list[str]:
 def build_reservation(topology: Topology, plan: RoundPlan, held_quota: int | None) -> Reservation:
     """`topology` is the whole fleet of `plan`. A round without `held_quota` has the whole limit."""
     locks = {lock for hold in plan.holds for lock in list_loop_locks(topology, hold.loop)}
+    # Two rounds have different cells, and a loop can align its trials with only one of them.
+    locks.update(f"loop:{x}" for experiment in plan.experiments for x in experiment.aligned_loops)
     indexes = {experiment.concurrency_index for experiment in plan.experiments}
     locks.update(format_concurrency_lock(index) for index in indexes if index is not None)
     if held_quota is None and topology.settings.max_held_fraction < 1:

@@ -59,6 +59,7 @@ class FleetStatus(msgspec.Struct, frozen=True):
     skipped_seconds: float = 0.0  # Of the last day of service time, this much may not have passed.
     hold_caps: Mapping[str, float] = {}  # Of the loops whose agents have a `max_hold_seconds` of their own.
     guardrail_margins: Mapping[str, GuardrailMargins] = {}  # Of the senders in `amplitudes`.
+    aligning_loops: frozenset[str] = frozenset()  # Their agents have sent `Availability.can_align`.
 
 
 class RoundConstraints(msgspec.Struct, frozen=True):
@@ -146,6 +147,8 @@ class SweepRules:
                 guardrail_margins=status.guardrail_margins.get(loop.id, GuardrailMargins()),
                 remaining_budget_seconds=budget_seconds,
                 was_interrupted=account.hold_failures.count > 0,
+                # In one round, its agent lets it hold for one cap and wait for another.
+                can_align=loop.id in status.aligning_loops and remaining_seconds >= 2 * hold_cap,
             )
             if conditions:
                 result.conditions[loop.id] = conditions

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from vantra.simulation.run_record import Mode
+from vantra.simulation.run_record import Mode, WaitRow
 from vantra.simulation.scenario import Unavailability
 
 Address = tuple[str, int]
@@ -41,6 +41,10 @@ class WriteActuations(_Message, frozen=True):
     """Answered once every shard with a coupled channel has recorded the writes."""
 
     writes: list[AgentWrite]
+
+
+class RecordWaits(_Message, frozen=True):
+    waits: list[tuple[str, float]]  # The loop id and the `Trial.alignment_seconds` of trials that start now.
 
 
 class ForwardChanges(_Message, frozen=True):
@@ -96,6 +100,14 @@ class ReadActuationLog(_Message, frozen=True):
     offset: int
 
 
+class ReadWaits(_Message, frozen=True):
+    offset: int
+
+
+class Waits(_Message, frozen=True):
+    rows: list[WaitRow]
+
+
 class Results(_Message, frozen=True):
     """One per item of the request: a reading, the reason for a rejected write, or None for a write."""
 
@@ -134,6 +146,7 @@ Request = (
     | ReadParameters
     | WriteTrials
     | WriteActuations
+    | RecordWaits
     | ForwardChanges
     | HostReport
     | TunerEvent
@@ -142,5 +155,6 @@ Request = (
     | GetStatus
     | ListLoops
     | ReadActuationLog
+    | ReadWaits
 )
-Reply = Results | Time | PlantStatus | LoopIds | TunerEvents | LogChunk
+Reply = Results | Time | PlantStatus | LoopIds | TunerEvents | LogChunk | Waits

@@ -61,6 +61,7 @@ class PlantClient:
         self._parameter_reads = _Batcher(connection, messages.ReadParameters)
         self._trial_writes = _Batcher(connection, messages.WriteTrials)
         self._agent_writes = _Batcher(connection, messages.WriteActuations)
+        self._waits = _Batcher(connection, messages.RecordWaits)
 
     def read_channels(self, loop_id: str) -> asyncio.Future[Reading]:
         return self._channel_reads.submit_item(loop_id)
@@ -70,6 +71,9 @@ class PlantClient:
 
     def write_trial(self, loop_id: str, values: Values) -> asyncio.Future[None]:
         return self._trial_writes.submit_item((loop_id, values))
+
+    def record_wait(self, loop_id: str, seconds: float) -> asyncio.Future[None]:
+        return self._waits.submit_item((loop_id, seconds))
 
     def write_actuation(
         self, loop_id: str, max_apply_seconds: float, actuation: Actuation

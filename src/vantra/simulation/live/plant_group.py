@@ -18,7 +18,7 @@ from vantra.simulation.live.child import (
 from vantra.simulation.live.messages import Address, PlantStatus, Request
 from vantra.simulation.live.plant_clock import PlantClock
 from vantra.simulation.live.rpc import ClientConnection, ReplyT
-from vantra.simulation.run_record import ActuationRow, Mode
+from vantra.simulation.run_record import ActuationRow, Mode, WaitRow
 from vantra.simulation.scenario import Unavailability
 
 
@@ -67,6 +67,17 @@ class PlantGroup:
     async def end_tuner(self, loop_id: str) -> None:
         """Return when the loop is absent."""
         await self._broadcast_request(messages.EndTuner(loop_id), messages.Results)
+
+    async def fetch_waits(self, start_time: float) -> list[WaitRow]:
+        """Return the rows of all shards, with times from `start_time`."""
+        rows: list[WaitRow] = []
+        for connection in self._connections:
+            first = len(rows)
+            while page := (
+                await connection.send_request(messages.ReadWaits(len(rows) - first), messages.Waits)
+            ).rows:
+                rows += (WaitRow(x.start - start_time, x.end - start_time, x.loop) for x in page)
+        return rows
 
     async def save_actuations(self, path: Path, start_time: float = 0.0) -> None:
         """Concatenate the shards' logs, with times from `start_time`. Each loop's rows are in time order."""

@@ -28,9 +28,10 @@ from vantra.simulation.live.plant_clock import PlantClock
 from vantra.simulation.live.rpc import ClientConnection, ServerConnection
 from vantra.simulation.live.sharding import Shard
 from vantra.simulation.plant import Plant
-from vantra.simulation.run_record import ActuationRow, Mode
+from vantra.simulation.run_record import ActuationRow, Mode, WaitRow
 
 MAINTENANCE_SECONDS = 0.1  # Real seconds between fence checks, log flushes and clock measurements.
+WAITS_PER_REPLY = 10_000
 LOG_CHUNK_BYTES = 1024**2
 
 
@@ -50,6 +51,7 @@ class PlantServer:
         self._actuation_log = actuation_log
         self._clock = PlantClock(MonotonicClock(settings.speed), settings.clock_offset)
         self._held_modes: dict[str, Mode] = {}
+        self._waits: list[WaitRow] = []
         self._plant = Plant(
             settings.shard.scenario,
             settings.seed,
@@ -141,6 +143,11 @@ class PlantServer:
                 for loop_id, values in writes:
                     plant.write_parameters(loop_id, values, now)
                 return Results([None] * len(writes))
+            case messages.RecordWaits(waits):
+                self._waits += (WaitRow(now - seconds, now, loop_id) for loop_id, seconds in waits)
+                return Results([None] * len(waits))
+            case messages.ReadWaits(offset):
+                return messages.Waits(self._waits[offset : offset + WAITS_PER_REPLY])
             case messages.ForwardChanges(changes):
                 for change in changes:
                     plant.set_foreign_values(*change)

@@ -21,6 +21,7 @@ from vantra.simulation.run_record import (
     CHANGES_FILE,
     FAULTS_FILE,
     VERDICTS_FILE,
+    WAITS_FILE,
     ChangeRow,
     FaultRow,
     write_rows,
@@ -155,6 +156,7 @@ class LiveSweep:
         directory.mkdir(parents=True, exist_ok=True)
         start = self._start_time
         await self._plants.save_actuations(directory / ACTUATIONS_FILE, start)
+        write_rows(directory / WAITS_FILE, await self._plants.fetch_waits(start))
         write_rows(
             directory / FAULTS_FILE,
             (FaultRow(row.start - start, row.end - start, row.kind, row.target) for row in faults),

@@ -175,12 +175,16 @@ class TunerHost:
         duration = rng.uniform(0, trial_seconds)
         reading = None
         while loop.parameters:
-            async with agent.trial():
+            async with agent.trial() as trial:
                 values = policy.choose_values(reading, clock.get_time())
                 write = plant.write_trial(loop.id, values)
                 agent.record_parameters(values)
+                wait = (
+                    plant.record_wait(loop.id, trial.alignment_seconds) if trial.alignment_seconds else write
+                )
                 await sleep_for(clock, duration)
                 await write
+                await wait
                 if tuner.reactive:
                     reading = (await plant.read_channels(loop.id))[tuner.reactive.channel]
             duration = trial_seconds

@@ -1,10 +1,12 @@
-"""The public agent with two shortcuts that only virtual time allows. Neither changes what it does."""
+"""The public agent with the shortcuts that only virtual time allows. None changes what it does."""
 
 import asyncio
+import math
 import operator
 from collections.abc import Callable, Mapping
 
 from vantra import AsyncAgent
+from vantra.agent.alignment import SYNC_LEAD_CELLS
 from vantra.agent.context import Context
 from vantra.agent.driver import TIMER_MARGIN_SECONDS, Driver
 from vantra.agent.machine import AgentMachine
@@ -63,6 +65,18 @@ class _BatchingDriver(Driver):
 
 class VirtualAgent(AsyncAgent):
     batching_process: Process | None = None
+
+    @property
+    def is_near_train(self) -> bool:
+        """Whether an aligned train runs or is about to start, so that each trial needs its own `trial()`."""
+        lead_seconds = (SYNC_LEAD_CELLS + 0.5) * self._machine.context.configuration.settings.trial_seconds
+        alignment = self._machine.alignment
+        return alignment.has_rounds and alignment.find_next_start() - lead_seconds <= self._clock.get_time()
+
+    def record_merged_trials(self, values: Mapping[str, float], last_started_at: float) -> None:
+        """Like `record_parameters` at the start of the last of several trials that ran as one."""
+        self._record_values(values)
+        self._machine.alignment.record_write(-math.inf, last_started_at)
 
     def install_lazy_history(self, record_trials: Callable[[float], None]) -> LazyTrialHistory:
         history = self._machine.trial_reporter.history = LazyTrialHistory(

@@ -16,7 +16,7 @@ from vantra.protocol.sweeps import SCHEDULE_ACTOR, ConflictError, Sweep
 from vantra.protocol.verdicts import DAY_SECONDS
 from vantra.protocol.views import VerdictRow
 from vantra.simulation.plant import Plant
-from vantra.simulation.run_record import ActuationRow
+from vantra.simulation.run_record import ActuationRow, WaitRow
 from vantra.simulation.scenario import FaultKind, FaultTarget, Scenario
 from vantra.simulation.scripted_detector import ScriptedDetector
 from vantra.simulation.virtual.analysis_pool import MAX_CHILD_COUNT, AnalysisPool
@@ -58,6 +58,7 @@ class Deployment:
         self.scenario = scenario
         self.event_loop = VirtualEventLoop()
         self.actuations: list[ActuationRow] = []
+        self.waits: list[WaitRow] = []
         self.plant = Plant(
             scenario, seed, history_seconds=MAX_SILENT_SECONDS, on_actuation=self.actuations.append
         )
@@ -285,6 +286,7 @@ class Deployment:
     def register_loop_host(self, host: LoopHost) -> None:
         """Make `host` the target of its loop's later faults."""
         self.hosts[host.id] = self.loops[host.id] = host
+        host.waits = self.waits
 
     def update_connectivity(self) -> None:
         self.network.detect_failures()

@@ -11,6 +11,7 @@ from vantra.agent.marker import MemoryMarkerStorage
 from vantra.agent.watchdog import Watchdog
 from vantra.fleet.model import Loop
 from vantra.simulation.plant import Plant
+from vantra.simulation.run_record import WaitRow
 from vantra.simulation.scenario import Scenario
 from vantra.simulation.tuner import TunerPolicy
 from vantra.simulation.virtual.actuator import MAX_APPLY_SECONDS, PlantClient
@@ -50,6 +51,7 @@ class LoopHost(Host):
         self._next_trial_start = math.inf  # Of the first explored trial that `_history` lacks.
         self._initial_call_count = 0  # Of `plant_client`, when the exploration started.
         self.stalled_until = 0.0  # No trial ends before this time.
+        self.waits: list[WaitRow] = []
         self.watchdog_process: Process | None = None
         self.has_terminated = False  # The agent has closed after `request_termination`.
         self._is_destroyed = False
@@ -138,11 +140,14 @@ class LoopHost(Host):
         await agent.start()
         policy = TunerPolicy(self.loop, self._reactive, self._converged, rng)
         while self.loop.parameters:
-            async with agent.trial():
-                if self._reactive:
-                    readings = self._plant.read_channels(self.id, self.event_loop.now)
-                    values = policy.choose_values(readings[self._reactive.channel], self.event_loop.now)
-                    self._plant.write_parameters(self.id, values, self.event_loop.now)
+            async with agent.trial() as trial:
+                now, reactive = self.event_loop.now, self._reactive
+                if trial.alignment_seconds:
+                    self.waits.append(WaitRow(now - trial.alignment_seconds / self.clock_rate, now, self.id))
+                if reactive or agent.is_near_train:
+                    reading = self._plant.read_channels(self.id, now)[reactive.channel] if reactive else None
+                    values = policy.choose_values(reading, now)
+                    self._plant.write_parameters(self.id, values, now)
                     agent.record_parameters(values)
                     await asyncio.sleep(self._trial_seconds)
                 else:
@@ -150,7 +155,7 @@ class LoopHost(Host):
                 if self.stalled_until > self.event_loop.now:
                     await asyncio.sleep(self.stalled_until - self.event_loop.now)
 
-    async def _explore_until_interrupted(self, agent: AsyncAgent) -> None:
+    async def _explore_until_interrupted(self, agent: VirtualAgent) -> None:
         """Run consecutive trials as one, up to the first trial boundary after the agent acts.
 
         The plant draws their parameters when it needs them, so an idle loop causes no events.
@@ -159,7 +164,7 @@ class LoopHost(Host):
         initial_call_count = self._initial_call_count = client.call_count
 
         def check_agent() -> None:
-            if agent.is_held or client.call_count != initial_call_count:
+            if agent.is_held or agent.is_near_train or client.call_count != initial_call_count:
                 self._interruption.set()
 
         self._plant.start_exploration(self.id, start)
@@ -175,7 +180,7 @@ class LoopHost(Host):
         self._record_explored_trials(self._history.needed_since)
         self._next_trial_start = math.inf
         if client.call_count == initial_call_count:
-            agent.record_parameters(client.read_parameters())
+            agent.record_merged_trials(client.read_parameters(), self.get_time() - self._trial_seconds)
 
     def _record_explored_trials(self, local_since: float) -> None:
         """Add the current exploration's trials, from the local time `local_since` on, to `_history`."""

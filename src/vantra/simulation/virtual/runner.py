@@ -22,11 +22,13 @@ from vantra.simulation.run_record import (
     CHANGES_FILE,
     FAULTS_FILE,
     VERDICTS_FILE,
+    WAITS_FILE,
     ActuationRow,
     ChangeRow,
     FaultRow,
     RunRecord,
     VerdictRow,
+    WaitRow,
     write_rows,
 )
 from vantra.simulation.scenario import Scenario
@@ -53,9 +55,12 @@ class SimulationResult:
     snapshot: StoreSnapshot
     limits: list[LimitRow] | None = None  # Of a diagnosis.
     changes: list[ChangeRow] = dataclasses.field(default_factory=list)
+    waits: list[WaitRow] = dataclasses.field(default_factory=list)
 
     def build_record(self) -> RunRecord:
-        return RunRecord(convert_verdicts(self.verdicts), self.actuations, self.faults, self.changes)
+        return RunRecord(
+            convert_verdicts(self.verdicts), self.actuations, self.faults, self.changes, self.waits
+        )
 
     def save_files(self, output_directory: Path) -> None:
         output_directory.mkdir(parents=True, exist_ok=True)
@@ -63,6 +68,7 @@ class SimulationResult:
         write_rows(output_directory / ACTUATIONS_FILE, self.actuations)
         write_rows(output_directory / FAULTS_FILE, self.faults)
         write_rows(output_directory / CHANGES_FILE, self.changes)
+        write_rows(output_directory / WAITS_FILE, self.waits)
         if self.limits is not None:
             write_rows(output_directory / LIMITS_FILE, self.limits)
         save_snapshot(self.snapshot, output_directory)
@@ -122,7 +128,7 @@ def run_simulation(
             await end_changes(deployment, operator, MAX_SWEEP_SECONDS)
         else:
             await deployment.wait_for_retests(MAX_SWEEP_SECONDS)
-        actuations = list(deployment.actuations)
+        actuations, waits = list(deployment.actuations), list(deployment.waits)
         # An undecided pair keeps its verdict of an earlier sweep, which is not a result of this run.
         verdicts = [
             row for row in await deployment.retry_request(export_verdicts) if row.sweep_id >= sweep.id
@@ -132,7 +138,9 @@ def run_simulation(
         )
         await operator_task
         snapshot = await deployment.take_snapshot()
-        return SimulationResult(sweep, verdicts, actuations, injector.rows, snapshot, limits, operator.rows)
+        return SimulationResult(
+            sweep, verdicts, actuations, injector.rows, snapshot, limits, operator.rows, waits
+        )
 
     with contextlib.closing(deployment):
         return run_strictly(deployment.event_loop, run_sweep())
