@@ -3,6 +3,8 @@
 The record has the durable part of the evidence and the root of the bundle. `verdict_parts` has the verdicts.
 """
 
+import zlib
+
 import msgspec
 from msgspec.structs import asdict, replace
 
@@ -24,6 +26,7 @@ ROOT_PREFIX = "evidence-root/"
 class StateRecord(ReceiverState, frozen=True):
     evidence_root: bytes = b""  # If set, `evidence` is `DurableEvidence.budgets`.
     durable_channels: bytes = b""
+    has_compressed_items: bool = False
 
 
 class EncodedState(msgspec.Struct, frozen=True, array_like=True):
@@ -47,10 +50,15 @@ def encode_state(state: ReceiverState, old: EncodedState = ABSENT_STATE) -> Enco
     fields, bundle = asdict(state), None
     parts = encode_parts(state, old.verdict_parts)
     if state.evidence:
-        bundle = build_bundle(get_root_key(state.receiver), [state.evidence, *state.hold_evidence])
+        items = [zlib.compress(x, zlib.Z_BEST_SPEED) for x in (state.evidence, *state.hold_evidence)]
+        bundle = build_bundle(get_root_key(state.receiver), items)
         budgets, channels = extract_durable_evidence(state)
         fields.update(
-            evidence=budgets, hold_evidence=(), evidence_root=bundle.root, durable_channels=channels
+            evidence=budgets,
+            hold_evidence=(),
+            evidence_root=bundle.root,
+            durable_channels=channels,
+            has_compressed_items=True,
         )
     record = compress_value(encode_record(RECORD_CODEC, StateRecord(**fields), parts))
     return EncodedState(record, bundle, parts)
@@ -62,7 +70,8 @@ def decode_state(encoded: EncodedState) -> ReceiverState:
     record = decode_record(RECORD_CODEC, data, encoded.verdict_parts)
     state = ReceiverState(**{name: getattr(record, name) for name in ReceiverState.__struct_fields__})
     if bundle and bundle.root == record.evidence_root:
-        evidence, *hold_evidence = bundle.list_items()
+        items = bundle.list_items()
+        evidence, *hold_evidence = map(decompress_value, items) if record.has_compressed_items else items
         return replace(state, evidence=evidence, hold_evidence=tuple(hold_evidence))
     if record.evidence_root:
         return recover_evidence(state, DurableEvidence(record.evidence, record.durable_channels))
