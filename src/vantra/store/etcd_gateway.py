@@ -131,16 +131,21 @@ class EtcdGateway:
             f"etcd at {endpoint} refused {method} with status {response.status}: {message}"
         )
 
+    async def read_metrics(self, endpoint: str) -> str:
+        """Return the member's metrics in Prometheus's text format."""
+        try:
+            timeout = aiohttp.ClientTimeout(REQUEST_TIMEOUT_SECONDS)
+            async with self._get_session().get(
+                f"{endpoint}/metrics", timeout=timeout, raise_for_status=True
+            ) as response:
+                return (await response.read()).decode(errors="replace")
+        except (aiohttp.ClientError, OSError) as error:
+            raise StoreUnavailableError(f"etcd at {endpoint} did not send its metrics: {error!r}") from error
+
     async def open_response(
         self, endpoint: str, method: str, request: object, read_timeout_seconds: float
     ) -> aiohttp.ClientResponse:
-        if self._session is None:
-            self._session = aiohttp.ClientSession(
-                connector=PacedConnector(self._ssl_context),
-                cookie_jar=aiohttp.DummyCookieJar(),
-                read_bufsize=1 << 20,
-            )
-        return await self._session.post(
+        return await self._get_session().post(
             f"{endpoint}/v3/{method}",
             data=msgspec.json.encode(request),
             headers=_LEADER_HEADERS,
@@ -150,3 +155,12 @@ class EtcdGateway:
     async def close(self) -> None:
         if self._session is not None:
             await self._session.close()
+
+    def _get_session(self) -> aiohttp.ClientSession:
+        if self._session is None:
+            self._session = aiohttp.ClientSession(
+                connector=PacedConnector(self._ssl_context),
+                cookie_jar=aiohttp.DummyCookieJar(),
+                read_bufsize=1 << 20,
+            )
+        return self._session

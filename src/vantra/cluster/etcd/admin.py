@@ -97,6 +97,13 @@ class MemberClient:
     async def get_status(self) -> MemberStatus:
         return await self._gateway.send_request(self.endpoint, "maintenance/status", {}, MemberStatus)
 
+    async def read_metrics(self) -> str:
+        return await self._gateway.read_metrics(self.endpoint)
+
+    async def is_leader(self) -> bool:
+        status = await self.get_status()
+        return status.leader == status.header.member_id
+
     async def list_members(self) -> list[Member]:
         await probe_member(self._gateway, self.endpoint)  # etcd 3.4 lists members from its local state.
         reply = await self._gateway.send_request(self.endpoint, "cluster/member/list", {}, _MemberList)

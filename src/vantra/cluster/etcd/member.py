@@ -27,6 +27,7 @@ from vantra.cluster.etcd.host_list import (
     monitor_host_lists,
     remove_unknown_members,
 )
+from vantra.cluster.etcd.leader_placement import Voter, transfer_if_slow
 from vantra.cluster.etcd.log_repair import repair_log
 from vantra.cluster.etcd.maintenance import SpaceMaintainer
 from vantra.cluster.etcd.member_disk import MemberDisk
@@ -303,8 +304,11 @@ class MemberSupervisor:
         repair = None
         async with asyncio.TaskGroup() as group:
             maintainer = SpaceMaintainer(self._config, self._client, self._disk, self._exchange)
+            local = Voter(self._config.address, self._client)
+            peers = list(map(Voter, self._config.peers, self._peers))
             tasks = [
                 group.create_task(maintainer.run()),
+                group.create_task(transfer_if_slow(local, peers, self._exchange)),
                 group.create_task(
                     resign_if_slow(self._config, self._client, process, self._exchange.fetch_quorum_loss)
                 ),
