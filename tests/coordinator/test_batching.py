@@ -145,8 +145,9 @@ async def test_analysis_process_without_cpu_time_is_replaced_at_a_higher_priorit
         assert await analyzer.analyze_holds([]) == []
         analyzer.priority, starved_process = Priority.IDLE, analyzer.child.process
         os.kill(starved_process.pid, signal.SIGSTOP)
-        await analyzer.analyze_holds([])
+        assert await analyzer.analyze_holds([]) == []
         assert starved_process.exitcode == -signal.SIGKILL
+        assert analyzer.child.process.is_alive()  # The replacement has got the batch.
         assert analyzer.priority is Priority.NICE
     finally:
         await analyzer.close()

@@ -5,25 +5,38 @@ Any node can repeat this, because the compare-and-swap of a save counts an obser
 
 import asyncio
 from collections import Counter
+from contextlib import nullcontext
 from functools import partial
 
 from msgspec.structs import replace
 
+from vantra.coordinator.analysis.backlog import Backlog
 from vantra.coordinator.analysis.detector_service import DetectorJob, DetectorService
 from vantra.coordinator.analysis.hold_inputs import encode_inputs
 from vantra.coordinator.analysis.outcomes import HoldReport, build_report_put
 from vantra.coordinator.analysis.packed_observation import PackedObservation
 from vantra.coordinator.fleet_registry import FleetRegistry
 from vantra.coordinator.round_feed import ActiveRound
+from vantra.coordinator.scale import LARGE_LOOP_COUNT
 from vantra.coordinator.statistics import VERDICT_SAVE, Statistics
 from vantra.coordinator.tasks import retry_store_errors
 from vantra.coordinator.timing import CoordinatorTiming
 from vantra.detection.analysis import HoldContext
 from vantra.protocol.records import LeaseState
-from vantra.store.batching import BatchingStore
+from vantra.store.batching import BATCH_SIZE, BatchingStore, BatchTimer
 from vantra.store.fleets import FLEET_HEAD_KEY, decode_fleet_head
 from vantra.store.interface import Compare, Store
 from vantra.store.receivers import ReceiverRepository
+
+# Several times what the nodes analyse for one worker at once, so that each free node finds work for itself.
+MAX_CONCURRENT_ANALYSES = 16 * BATCH_SIZE
+# In a large fleet, analyses start together at this interval of event-loop time, so that they share requests.
+START_INTERVAL_SECONDS = 0.25
+
+
+def _count_loops(active_round: ActiveRound) -> int:
+    topology = active_round.fleet.topology
+    return len(topology.loops) + topology.omitted_loop_count
 
 
 class Analyzer:
@@ -42,20 +55,42 @@ class Analyzer:
         self._statistics = statistics
         self._retry = partial(retry_store_errors, retry_seconds=timing.retry_seconds)
         self._timing = timing
+        self._backlog = Backlog(store)
+        self._start_timer = BatchTimer()
+        self._analysis_limit = asyncio.Semaphore(MAX_CONCURRENT_ANALYSES)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
-            for service in (self._store, self._detectors):
+            for service in (self._store, self._detectors, self._backlog):
                 group.create_task(service.run())
 
     async def analyze_hold(
         self, active_round: ActiveRound, packed: PackedObservation, context: HoldContext, report: HoldReport
     ) -> None:
         """Return once the result and `report` are saved, or the round has finished."""
-        delay_seconds = self._timing.retry_seconds
+        self._statistics.counters["analyses_started"] += 1
+        try:
+            await self._repeat_analysis(active_round, packed, context, report)
+        finally:
+            self._statistics.counters["analyses_finished"] += 1
+
+    async def _repeat_analysis(
+        self, active_round: ActiveRound, packed: PackedObservation, context: HoldContext, report: HoldReport
+    ) -> None:
+        delay_seconds, backlog = self._timing.retry_seconds, self._backlog
+        is_large = is_tracked = _count_loops(active_round) >= LARGE_LOOP_COUNT
         while not active_round.is_finished:
-            if is_saved := await self._save_analysis(active_round, packed, context, report):
+            with backlog.track_item(packed.header.round_id) if is_tracked else nullcontext():
+                async with self._analysis_limit:
+                    if is_large:
+                        await self._start_timer.wait_for_batch(START_INTERVAL_SECONDS)
+                    if active_round.is_finished:
+                        break
+                    is_saved = await self._save_analysis(active_round, packed, context, report)
+            if is_saved:
+                backlog.record_progress()
                 return
+            is_tracked &= is_saved is not None  # The reconciliation may be waiting for the end of the round.
             if await self._retry(partial(self._store.get, active_round.open_guard.key)) is None:
                 break
             if is_saved is None:
@@ -85,8 +120,9 @@ class Analyzer:
                 packed, replace(context, topology=fleet.topology) if version > planned.version else context
             )
             del fleet  # Otherwise the queued jobs would keep every version of a changing fleet in memory.
-            job = DetectorJob(loop_id, stored, inputs, bool(packed.header.times), len(planned.topology.loops))
-            result = await self._detectors.run_job(job)
+            job = DetectorJob(loop_id, stored, inputs, bool(packed.header.times), _count_loops(active_round))
+            if not (result := await self._detectors.run_job(job, lambda: active_round.is_finished)):
+                return False
         if not (stored and result and (write := result.analysis.write)):
             put = build_report_put(round_id, loop_id, report)
             await self._retry(lambda: self._store.commit([round_guard, Compare(put.key, 0)], [put]))

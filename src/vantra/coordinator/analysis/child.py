@@ -71,6 +71,8 @@ class AnalysisChild:
         self.process = process_type(target=_serve_requests, args=(child_connection, priority), daemon=True)
         with child_connection:
             self.process.start()
+        if priority and self.process.pid:  # At once, because its imports take seconds of CPU time.
+            os.setpriority(os.PRIO_PROCESS, self.process.pid, os.nice(0) + NICENESS)
 
     def send_batch(self, batch: Sequence[AnalysisArguments]) -> None:
         self._connection.send_bytes(msgspec.msgpack.encode(batch))
@@ -96,9 +98,7 @@ class AnalysisChild:
         self.process.join()
 
 
-def _set_priority(priority: Priority | None) -> None:
-    if priority:
-        os.nice(NICENESS)
+def _set_scheduling_policy(priority: Priority | None) -> None:
     if priority is Priority.IDLE and sys.platform == "linux":
         with suppress(OSError):  # A sandbox may forbid it.
             os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
@@ -124,7 +124,7 @@ def _serve_requests(connection: Connection, priority: Priority | None) -> None:
     bytes(MMAP_THRESHOLD_BYTES)
     gc.freeze()
     gc.set_threshold(100_000)  # An analysis leaves few reference cycles.
-    _set_priority(priority)
+    _set_scheduling_policy(priority)
     for data in _receive_requests(connection):
         batch = msgspec.msgpack.decode(data, type=list[AnalysisArguments])
         connection.send_bytes(msgspec.msgpack.encode([_run_job(*arguments) for arguments in batch]))

@@ -5,7 +5,7 @@ is self-contained and touches no etcd key, so any node can serve or repeat it.
 """
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import partial
 
@@ -93,13 +93,18 @@ class DetectorService:
         finally:
             await asyncio.gather(self._tasks.close(), *(process.close() for process in self._processes))
 
-    async def run_job(self, job: DetectorJob) -> DetectorResult:
-        """Raise the detector's error once it has also failed on this node."""
+    async def run_job(self, job: DetectorJob, is_obsolete: Callable[[], bool]) -> DetectorResult | None:
+        """Return None if `job` has become obsolete while it waited for a node.
+
+        Raise the detector's error once it has also failed on this node.
+        """
         peers = self._peers
         ranking = peers.rank_nodes(get_root_key(job.receiver))
         while True:
             candidates = [*filter(peers.is_available, ranking)][:REPLICA_COUNT] or [peers.node_name]
             async with self._slots.acquire_slot(candidates) as node:
+                if is_obsolete():
+                    return None
                 if node == peers.node_name:
                     return await self._run_locally(job)
                 if peers.is_available(node) and (result := await self._send_job(node, job)):

@@ -41,8 +41,6 @@ from vantra.store.leases import parse_round_id
 PROGRESS_INTERVAL_SECONDS = 0.5
 # In a large fleet, observations and trial logs wait for up to this long, for the same reason.
 REPORT_INTERVAL_SECONDS = 0.25
-# Several times what the nodes analyse for one worker at once, so that each free node finds work for itself.
-MAX_CONCURRENT_ANALYSES = 16 * BATCH_SIZE
 
 
 def _discard_readings(observation: Observation, reason: VoidReason) -> PackedObservation:
@@ -99,7 +97,6 @@ class ObservationRouter:
         self._writer = BatchWriter(store, timing.retry_seconds)
         self._rounds: dict[int, _RoundState] = {}
         self._recording_limit = asyncio.Semaphore(BATCH_SIZE)
-        self._analysis_limit = asyncio.Semaphore(MAX_CONCURRENT_ANALYSES)
         self._progress_timer, self._report_timer = BatchTimer(), BatchTimer()
         feed.add_listener(lambda _: self._drop_finished_rounds())
 
@@ -176,12 +173,7 @@ class ObservationRouter:
                     retry_seconds,
                 )
         else:
-            self._statistics.counters["analyses_started"] += 1
-            try:
-                async with self._analysis_limit:
-                    await self._analyzer.analyze_hold(active_round, packed, context, report)
-            finally:
-                self._statistics.counters["analyses_finished"] += 1
+            await self._analyzer.analyze_hold(active_round, packed, context, report)
         return ObservationProcessed(round_id)
 
     async def _wait_for_batch(self) -> None:

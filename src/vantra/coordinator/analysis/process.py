@@ -54,8 +54,11 @@ class AnalysisProcess:
             self.pending_count -= 1
 
     async def analyze_holds(self, batch: Sequence[AnalysisArguments]) -> list[EncodedAnalysis | None]:
-        """Return the results of `analyze_stored_hold`, with None for each that the child failed to give."""
-        child = self.child
+        """Return the results of `analyze_stored_hold`, with None for each that the child failed to give.
+
+        The batch of a starved child goes to its replacement, so that the busy worker does not analyse it.
+        """
+        child, priority = self.child, self.priority
         try:
             async with asyncio.timeout(BATCH_TIMEOUT_SECONDS):
                 child = self.child = child or AnalysisChild(self.priority)
@@ -64,7 +67,7 @@ class AnalysisProcess:
             if child is self.child:  # Otherwise a concurrent batch has already failed.
                 logger.warning("The analysis process failed: %r", error)
                 await self.close()
-            return [None] * len(batch)
+            return [None] * len(batch) if self.priority is priority else await self.analyze_holds(batch)
 
     async def close(self) -> None:
         child, self.child = self.child, None
