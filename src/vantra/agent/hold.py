@@ -15,7 +15,7 @@ from enum import IntEnum, auto
 
 from msgspec.structs import replace
 
-from vantra.agent.actuator import Actuator, Move
+from vantra.agent.actuator import Actuator
 from vantra.agent.alignment import Alignment
 from vantra.agent.context import Call, CallKind, Context
 from vantra.agent.controller import Controller
@@ -23,6 +23,7 @@ from vantra.agent.late_samples import LateSamples
 from vantra.agent.limits import Values
 from vantra.agent.marker import HoldMarker
 from vantra.agent.marker_writer import MarkerWriter
+from vantra.agent.move import Move
 from vantra.agent.outbox import Outbox
 from vantra.agent.position_monitor import PositionMonitor
 from vantra.agent.ramp import RAMP_STEPS_PER_TRIAL
@@ -167,7 +168,7 @@ class LocalHold:
         self._context.warnings.append(f"ended a hold: {problem}")
         # Unless a reading has contradicted the last write, the ramp back starts from it.
         if not self._monitor.is_unreadable or self._monitor.has_deviation:
-            self._actuator.position = None
+            self._actuator.position.values = None
         self.end_hold(VoidReason.ACTUATOR_ERROR)
         return True
 
@@ -264,9 +265,9 @@ class LocalHold:
             return VoidReason.ACTUATOR_ERROR
         if self._controller.has_unresolved_resume:
             return VoidReason.ACTUATOR_ERROR  # It could restart the controller during the hold.
-        if self._actuator.list_late_writes(self._tuner.values_changed_at):
+        if self._actuator.failures.list_late_writes(self._tuner.values_changed_at):
             return VoidReason.ACTUATOR_ERROR  # The loop may have been at neutral for an unknown time (P7).
-        if context.now < self._actuator.resolution_time < math.inf:
+        if context.now < self._actuator.failures.resolution_time < math.inf:
             return VoidReason.ACTUATOR_ERROR  # That write could split the hold in two, without a rest (P7).
         if problem := find_hold_problem(context, self._loop.get_neutral_values()):
             context.warnings.append(f"refused the hold of round {self.round_id}: {problem}")
@@ -296,9 +297,15 @@ class LocalHold:
     def _get_latest_exit_time(self) -> float:
         configuration = self._context.configuration
         actuator, move = self._actuator, self._actuator.move
-        fall_seconds = 0.0 if actuator.push_token is None else configuration.transition_seconds
-        if fall_seconds and move and move.token is None and move.started_at is not None and actuator.position:
-            fall_seconds = configuration.compute_travel_seconds(actuator.position, move.target)
+        fall_seconds = 0.0 if actuator.push.token is None else configuration.transition_seconds
+        if (
+            fall_seconds
+            and move
+            and move.token is None
+            and move.started_at is not None
+            and actuator.position.values
+        ):
+            fall_seconds = configuration.compute_travel_seconds(actuator.position.values, move.target)
         restore_seconds = configuration.loop.min_dwell_seconds + self._max_ramp_seconds
         return self.deadline - configuration.trial_seconds / 2 - fall_seconds - restore_seconds
 
@@ -327,7 +334,9 @@ class LocalHold:
                 self._alignment.record_write(context.now, context.now)
             if context.has_readback and not self._poll_tuner_values():
                 return
-            actuator.changed_at = max(actuator.changed_at, tuner.get_last_write_time(context))
+            actuator.position.changed_at = max(
+                actuator.position.changed_at, tuner.get_last_write_time(context)
+            )
             restore_values = tuner.compute_values(context) if tuner.values else None
             if restore_values and self._hold_values and configuration.ramp_seconds:
                 self._shorten_ramp(restore_values)
@@ -361,9 +370,9 @@ class LocalHold:
         if actuator.has_neutral_proof:  # Otherwise the reading may be a delayed push.
             if not is_stale:
                 tuner.adopt_reading(context, actuator, call.result)
-                actuator.record_settled_reading(call.result)
+                actuator.readback.record_settled_reading(call.result)
             if context.configuration.ramp_seconds:
-                actuator.position = tuner.values
+                actuator.position.values = tuner.values
         return True
 
     def _shorten_ramp(self, tuner_values: Values) -> None:
@@ -379,14 +388,16 @@ class LocalHold:
         context, move = self._context, self._actuator.move
         if move is None or move.finished_at is not None:
             if context.configuration.ramp_seconds and not context.poll_deadline(
-                self._actuator.resolution_time
+                self._actuator.failures.resolution_time
             ):
                 return  # A delayed step of the ramp would move the loop off neutral.
             self.phase = HoldPhase.HELD
             self._held_at = context.now
             if self.marker and context.has_readback:
                 self._monitor = PositionMonitor(context, self._actuator, self._first_read_seconds)
-                readings = {name: value for (name, _), value in self._actuator.rounded_readings.items()}
+                readings = {
+                    name: value for (name, _), value in self._actuator.readback.rounded_readings.items()
+                }
                 self.marker = replace(self.marker, neutral_readings=readings or None)
             self._observation_start = context.service_time + context.clock.compute_error(context.now)
             self._sender.schedule_experiments(self._loop, self.experiments)
@@ -399,7 +410,7 @@ class LocalHold:
         transition_seconds = configuration.loop.min_dwell_seconds + self._max_ramp_seconds
         timeout = EXIT_TIMEOUT_CALLS * context.call_timeout_seconds + 3 * transition_seconds
         # A delayed write must not replace the tuner's parameters, if the cap leaves time to wait.
-        resolution_time = actuator.resolution_time
+        resolution_time = actuator.failures.resolution_time
         is_stopped = self._has_emergency_stop and (
             actuator.has_neutral_proof or actuator.awaits_only_watchdog
         )
@@ -412,7 +423,7 @@ class LocalHold:
         if (
             actuator.move
             and not actuator.move.failure_count
-            and actuator.succeeded_at >= self._exit_started_at
+            and actuator.position.succeeded_at >= self._exit_started_at
         ):
             timeout = max(timeout, context.sample_wait_seconds + 3 * transition_seconds)
         deadline = min(self.deadline, timeout_origin + timeout)
@@ -434,7 +445,7 @@ class LocalHold:
             ):
                 # At the cap, a watchdog may have restored the loop already, so it must not return to neutral.
                 self._restore = actuator.start_move(self.marker.restore_values, ignores_dwell=True)
-            if actuator.move.finished_at is None and (self._restore or actuator.push_token is not None):
+            if actuator.move.finished_at is None and (self._restore or actuator.push.token is not None):
                 if self._has_emergency_stop or context.poll_deadline(
                     deadline - self._max_ramp_seconds - configuration.trial_seconds / 2
                 ):
@@ -446,7 +457,7 @@ class LocalHold:
                 self._restore = actuator.start_move(self.marker.restore_values)
                 self._advance_exiting()
                 return
-            if not context.poll_deadline(actuator.changed_at + configuration.loop.min_dwell_seconds):
+            if not context.poll_deadline(actuator.position.changed_at + configuration.loop.min_dwell_seconds):
                 return
         if actuator.move and actuator.move.finished_at is None and self.marker:
             # Recovery continues this move while the tuner runs.
@@ -468,7 +479,7 @@ class LocalHold:
             return False
         if self._has_emergency_stop and self._restore is None:
             return True
-        dwell_end = actuator.changed_at + context.configuration.loop.min_dwell_seconds
+        dwell_end = actuator.position.changed_at + context.configuration.loop.min_dwell_seconds
         return (self._has_emergency_stop or self._is_cancelled) and context.poll_deadline(dwell_end)
 
     def _record_restore_progress(self) -> None:

@@ -8,7 +8,7 @@ import math
 
 from msgspec.structs import replace
 
-from vantra.agent.actuator import Actuator, Move
+from vantra.agent.actuator import Actuator
 from vantra.agent.alignment import Alignment
 from vantra.agent.clock_sync import ClockSync
 from vantra.agent.context import Call, CallKind, Context
@@ -20,6 +20,7 @@ from vantra.agent.limits import LoopConfiguration, OwnerLimits
 from vantra.agent.lock_identity import LockIdentity, LockRelation, compare_locks
 from vantra.agent.marker import Marker
 from vantra.agent.marker_writer import MarkerWriter
+from vantra.agent.move import Move
 from vantra.agent.neighbors import NeighborPushes
 from vantra.agent.outbox import Outbox
 from vantra.agent.pulse_history import PulseHistory
@@ -501,7 +502,7 @@ class AgentMachine:
             self.written_at = context.now
         was_blocking = self.blocks_trials
         self.blocks_trials = hold is not None or self.recovery.blocks_trials
-        actuator.is_exclusive = self.blocks_trials and not writer.is_overdue
+        actuator.position.is_exclusive = self.blocks_trials and not writer.is_overdue
         if not self.blocks_trials:
             actuator.journal.invalidate_records()
         if self.blocks_trials and not was_blocking:
@@ -535,7 +536,7 @@ class AgentMachine:
         writer = self.marker_writer
         if writer.is_current or move.token is not None or move.is_entry:
             return writer.is_current
-        return writer.is_failing or writer.covers_writes(self.actuator.push_token)
+        return writer.is_failing or writer.covers_writes(self.actuator.push.token)
 
     def _start_veto_call(self) -> None:
         self._veto_call, self._veto_called_at = (
@@ -548,7 +549,7 @@ class AgentMachine:
         """Call `can_participate` without a sample: while it can end something, or until a veto is lifted."""
         phase, context = hold.phase if hold else HoldPhase.EXITING, self.context
         has_effect = phase < HoldPhase.HELD or (
-            phase > HoldPhase.HELD and self.actuator.push_token is not None
+            phase > HoldPhase.HELD and self.actuator.push.token is not None
         )
         trial_count = 1 if has_effect and self.blocks_trials else VETO_POLL_TRIALS
         due_time = self._veto_called_at + trial_count * context.configuration.trial_seconds
@@ -581,7 +582,7 @@ class AgentMachine:
             self._monitor_origin = None
         elif self._monitor_origin is None:
             self._monitor_origin = context.service_time
-        is_sampled = hold and (hold.phase is HoldPhase.HELD or self.actuator.push_token is not None)
+        is_sampled = hold and (hold.phase is HoldPhase.HELD or self.actuator.push.token is not None)
         origin = self._late_samples.poll_origin()
         origin = self._monitor_origin if origin is None else origin
         self._sampler.set_origin(hold.plan.start if hold and is_sampled else origin)

@@ -10,9 +10,10 @@ A slow read-back is current if it has its latest sample, but `verified_at` is th
 
 from collections import deque
 
-from vantra.agent.actuator import Actuator, Move
+from vantra.agent.actuator import Actuator
 from vantra.agent.context import Call, CallKind, Context
 from vantra.agent.limits import Values
+from vantra.agent.move import Move
 from vantra.agent.sample_checker import SampleChecker
 
 # In trials since the previous read. From the first on, a read shares any wake-up, usually a channel read's.
@@ -109,15 +110,17 @@ class PositionMonitor:
                 return None
             self.is_unreadable = True
             return f"read_parameters has failed for {MAX_UNVERIFIED_TRIALS} trials"
-        if self._actuator.list_mismatches(reading, move.target, TOLERANCE_FACTOR):
+        if self._actuator.readback.list_mismatches(reading, move.target, TOLERANCE_FACTOR):
             return _describe_other_writer(reading, move)
         actuator, confirming_reading = self._actuator, move.last_reading or move.target
-        actuator.noisy_names |= {name for name, value in self._deviations.items() if reading[name] != value}
+        actuator.readback.noisy_names |= {
+            name for name, value in self._deviations.items() if reading[name] != value
+        }
         self._deviations = {
             name: reading[name]
             for name, target in move.target.items()
             # An actuator may still be settling toward its target.
-            if name not in actuator.noisy_names
+            if name not in actuator.readback.noisy_names
             and abs(reading[name] - target) > abs(confirming_reading.get(name, target) - target)
         }
         if not self._deviations:

@@ -10,9 +10,10 @@ Invariants:
 
 import math
 
-from vantra.agent.actuator import Actuator, Move
+from vantra.agent.actuator import Actuator
 from vantra.agent.context import Context
 from vantra.agent.limits import Values
+from vantra.agent.move import Move
 from vantra.protocol.messages import AcquireLease, LeaseDenied, LeaseGranted, ReleaseLease, RenewLease
 from vantra.protocol.records import AppliedPulse, VoidReason
 from vantra.protocol.rounds import Experiment
@@ -44,7 +45,7 @@ class Push:
         self._neutral = neutral
         self._targets = targets
         distinct_targets = {tuple(target.items()): target for target in targets}
-        actuator.push_levels = (neutral, *distinct_targets.values())
+        actuator.push.levels = (neutral, *distinct_targets.values())
         self._trial_seconds = context.configuration.settings.trial_seconds
         self._tolerance = MAX_EDGE_DELAY_TRIALS * self._trial_seconds
         self.token: int | None = None
@@ -69,7 +70,7 @@ class Push:
         if self.release is None:
             self.release = ReleaseLease(self.experiment.id, self.token, void_reason=reason)
             if self.token is not None and self.started_pulse_count:
-                self._actuator.revoke_token(self.token)
+                self._actuator.push.revoke_token(self.token)
 
     def add_clock_error(self, seconds: float) -> None:
         if self.started_pulse_count:
@@ -152,7 +153,7 @@ class Push:
         """Set the time at which a fence or a watchdog ends the next pulse; the agent voids earlier."""
         context = self._context
         end = self.experiment.pulses[len(self._applied_pulses)].end - context.clock.offset
-        self._actuator.push_deadline = end + context.configuration.ramp_seconds + 2 * self._tolerance
+        self._actuator.push.deadline = end + context.configuration.ramp_seconds + 2 * self._tolerance
 
     def _advance_pulse(self) -> None:
         context, index = self._context, len(self._applied_pulses)
@@ -172,7 +173,7 @@ class Push:
                     self.abort(VoidReason.ACTUATOR_ERROR)
                 return
             if is_last and self.token is not None:
-                self._actuator.revoke_token(self.token)
+                self._actuator.push.revoke_token(self.token)
             self._fall = self._actuator.start_move(self._neutral, is_fall=True)
             self._fall.is_planned = True
         if not self._poll_edge_end(self._fall, end):
@@ -195,7 +196,7 @@ class Push:
             move.planned_end = planned_time
         if max(context.now - self._tolerance, context.watchdog_active_until) > planned_time:
             self.abort(VoidReason.ACTUATOR_ERROR if self._awaits_readback else VoidReason.LATE_PUSH)
-        elif self._actuator.resolution_time > -math.inf:
+        elif self._actuator.failures.resolution_time > -math.inf:
             self.abort(VoidReason.ACTUATOR_ERROR)
         if self.release is not None or not context.poll_deadline(planned_time):
             return False
@@ -223,7 +224,7 @@ class Push:
         )
 
     def _complete_experiment(self) -> None:
-        if not all(map(self._actuator.has_confirmed_push, self._deferred_targets)):
+        if not all(map(self._actuator.readback.has_confirmed_push, self._deferred_targets)):
             self._context.warnings.append("voided a push: read_parameters has no sample from its pulses")
             self.abort(VoidReason.ACTUATOR_ERROR)
             return

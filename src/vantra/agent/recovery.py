@@ -4,11 +4,12 @@ import math
 
 from msgspec.structs import replace
 
-from vantra.agent.actuator import Actuator, Move
+from vantra.agent.actuator import Actuator
 from vantra.agent.context import Context
 from vantra.agent.late_writes import LateWriteMonitor
 from vantra.agent.limits import Values
 from vantra.agent.marker import RESTORE_LEAD_TRIALS, HoldMarker, Marker
+from vantra.agent.move import Move
 from vantra.agent.tuner_state import TunerState
 
 
@@ -106,8 +107,8 @@ class Recovery:
                 latest_time = min(
                     latest_time, marker.push.deadline - fall_seconds - marker.settings.trial_seconds
                 )
-            self._actuator.changed_at = min(context.now, latest_time - marker.loop.min_dwell_seconds)
-            self._restore_time = self._actuator.changed_at + marker.loop.min_dwell_seconds
+            self._actuator.position.changed_at = min(context.now, latest_time - marker.loop.min_dwell_seconds)
+            self._restore_time = self._actuator.position.changed_at + marker.loop.min_dwell_seconds
             self._targets.append(restore_values)
 
     def adopt_foreign_push(self, token: int) -> None:
@@ -115,15 +116,15 @@ class Recovery:
         context = self._context
         if context.configuration.loop.parameters:
             self._has_foreign_push = True
-            if self._actuator.push_token is None:
-                self._actuator.push_levels = ()
+            if self._actuator.push.token is None:
+                self._actuator.push.levels = ()
             self._actuator.adopt_push(token, is_write_pending=False)
             if not self._hold:
                 configuration = context.configuration
                 self._cap_time = context.now + configuration.max_hold_seconds - configuration.trial_seconds
                 if self._tuner.trial_started_at == -math.inf:
                     # The other process's hold may be at its cap. The dwell time counts from this one's start.
-                    self._cap_time, self._actuator.changed_at = context.now, self.process_started_at
+                    self._cap_time, self._actuator.position.changed_at = context.now, self.process_started_at
 
     def advance(self, has_emergency_stop: bool) -> None:
         """Call only while the loop is configured and no hold controls the actuator."""
@@ -137,10 +138,12 @@ class Recovery:
             return False
         if move.written_values == move.target:  # Only a sample can still release the lease.
             sample_time = min(self.closed_at, move.written_at) + context.sample_wait_seconds
-            return self._actuator.push_token is not None and not context.poll_deadline(sample_time)
+            return self._actuator.push.token is not None and not context.poll_deadline(sample_time)
         # Time alone is no sign of an outage, since the process may have been paused.
-        timeout_time = max(self.closed_at, self._actuator.succeeded_at) + context.call_timeout_seconds
-        is_offline = self._actuator.failed_write_started_at >= timeout_time and move.failure_count > 1
+        timeout_time = (
+            max(self.closed_at, self._actuator.position.succeeded_at) + context.call_timeout_seconds
+        )
+        is_offline = self._actuator.failures.last_started_at >= timeout_time and move.failure_count > 1
         return not (is_offline or context.poll_deadline(self.closed_at + configuration.max_hold_seconds))
 
     def _advance_move(self, has_emergency_stop: bool) -> None:
@@ -153,14 +156,16 @@ class Recovery:
             if actuator.move.adopted_values:  # A repetition of the move must not start its ramp again.
                 tuner.values = actuator.move.target
             timeout_time = self._started_at + self._compute_timeout()
-            dwell_end = min(actuator.changed_at + loop.min_dwell_seconds, self._cap_time, timeout_time)
+            dwell_end = min(
+                actuator.position.changed_at + loop.min_dwell_seconds, self._cap_time, timeout_time
+            )
             if (
                 self._targets
                 or not (self.blocks_trials and loop.min_dwell_seconds)
                 or context.poll_deadline(dwell_end)
             ):
                 actuator.release_control()
-        has_push = actuator.push_token is not None or actuator.revoked_token is not None
+        has_push = actuator.push.token is not None or actuator.push.revoked_token is not None
         if self._has_tuner_resumed:
             self._targets.clear()
             if actuator.move and not has_push and self._is_superseded(actuator.move):
@@ -169,7 +174,7 @@ class Recovery:
                 actuator.move.follows_tuner = tuner.values_changed_at >= self._started_at
                 if actuator.move.follows_tuner:
                     actuator.move.adopted_values.clear()
-                    actuator.record_tuner_write(tuner.values_changed_at)
+                    actuator.position.record_tuner_write(tuner.values_changed_at)
                 actuator.move.replace_target(tuner.compute_values(context))
         elif actuator.move and actuator.move.has_other_writer:
             if context.has_controller and not (has_push or self.blocks_trials):
@@ -223,7 +228,7 @@ class Recovery:
             self._started_at = context.now
 
     def _update_step_gate(self, move: Move) -> None:
-        context, tuner, gate = self._context, self._tuner, self._actuator.step_gate
+        context, tuner, gate = self._context, self._tuner, self._actuator.position.step_gate
         # A fence would end a delayed ramp with one write.
         has_deadline = context.configuration.loop.fenced_actuator or self._actuator.journal.is_ramp_due
         if self.blocks_trials or move.follows_tuner or has_deadline:

@@ -2,8 +2,9 @@
 
 import math
 
-from vantra.agent.actuator import Actuator, Move
+from vantra.agent.actuator import Actuator
 from vantra.agent.context import Call, Context
+from vantra.agent.move import Move
 from vantra.agent.readback import compute_tolerance, is_plausible_rounding
 
 # A scrape usually reads its value at most this long after its timestamp.
@@ -57,7 +58,9 @@ class SampleChecker:
                 continue
             target, delay_seconds = later.target[name], later.started_at - sampled_at
             if targets and later is not move and later.started_at >= move.written_at:
-                origin, expected = (actuator.get_expected_reading(name, x) for x in (targets[-1], target))
+                origin, expected = (
+                    actuator.readback.get_expected_reading(name, x) for x in (targets[-1], target)
+                )
                 is_target = abs(value - expected) <= tolerance
                 # Another writer may restore neutral or an earlier push, but does not anticipate a new one.
                 if (
@@ -65,14 +68,16 @@ class SampleChecker:
                     and target not in targets
                     and trial_seconds < delay_seconds <= SCRAPE_TIMEOUT_SECONDS
                 ):
-                    actuator.has_long_scrapes = True
+                    actuator.readback.has_long_scrapes = True
                 is_step = configuration.ramp_seconds > 0 and (
                     min(origin, expected) - tolerance <= value <= max(origin, expected) + tolerance
                 )
-                is_rounded = not actuator.has_confirming_reading(name, target) and is_plausible_rounding(
-                    parameter, target, value
+                is_rounded = not actuator.readback.has_confirming_reading(
+                    name, target
+                ) and is_plausible_rounding(parameter, target, value)
+                max_seconds = max(
+                    trial_seconds, SCRAPE_TIMEOUT_SECONDS if actuator.readback.has_long_scrapes else 0.0
                 )
-                max_seconds = max(trial_seconds, SCRAPE_TIMEOUT_SECONDS if actuator.has_long_scrapes else 0.0)
                 if (is_target or is_step or is_rounded) and delay_seconds <= max_seconds:
                     return True
             targets.append(target)
@@ -83,19 +88,19 @@ class SampleChecker:
     ) -> bool:
         actuator, target = self._actuator, move.target[name]
         parameter = self._context.configuration.loop.parameters[name]
-        expected = actuator.get_expected_reading(name, target)
-        origin = actuator.get_expected_reading(name, previous.target[name]) if previous else expected
+        expected = actuator.readback.get_expected_reading(name, target)
+        origin = actuator.readback.get_expected_reading(name, previous.target[name]) if previous else expected
         if (
             origin != expected
             and abs(value - origin) <= abs(value - expected)
             and not move.may_round_to_neutral
         ):
             return False
-        is_confirmed = actuator.has_confirming_reading(name, target)
+        is_confirmed = actuator.readback.has_confirming_reading(name, target)
         if abs(value - expected) > self._tolerance_factor * compute_tolerance(parameter, target):
-            if is_confirmed or not is_settled or not actuator.is_rounding(name, value, move):
+            if is_confirmed or not is_settled or not actuator.readback.is_rounding(name, value, move):
                 return False
-            actuator.rounded_readings[name, target] = value
+            actuator.readback.rounded_readings[name, target] = value
         if is_settled or not is_confirmed:
-            actuator.record_confirming_value(name, target, value)
+            actuator.readback.record_confirming_value(name, target, value)
         return True

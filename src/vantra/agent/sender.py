@@ -87,7 +87,7 @@ class Sender:
             return
         if push.token is None:
             # The locks were free, so an operator has released any lease for which this agent sent no proof.
-            self._actuator.forget_unbounded_writes()
+            self._actuator.failures.forget_unbounded_writes()
         push.handle_grant(reply)
 
     def handle_guardrail_result(self, violation: GuardrailViolation | None) -> None:
@@ -166,14 +166,14 @@ class Sender:
         has_pulses_left = self.push and self.push.token is not None and self.push.finished_at is None
         # A watchdog could add nothing to a return that is written, and whose read-back is unavailable.
         is_written = self._actuator.move is not None and self._actuator.move.awaits_source
-        may_push = has_pulses_left or (self._actuator.push_token is not None and not is_written)
+        may_push = has_pulses_left or (self._actuator.push.token is not None and not is_written)
         return PushMarker(
             release.experiment_id,
             release.token or 0,
             release.incarnation or incarnation,
-            self._actuator.push_deadline if may_push else None,
+            self._actuator.push.deadline if may_push else None,
             is_resolvable or self._actuator.is_push_write_pending,
-            self._actuator.push_levels,
+            self._actuator.push.levels,
         )
 
     def _compute_targets(self, experiment: Experiment) -> list[Values]:
@@ -226,7 +226,7 @@ class Sender:
     def _count_late_writes(self) -> None:
         """A write of a push that takes effect after the return to neutral moves the equipment once more."""
         context = self._context
-        count, self._actuator.late_write_count = self._actuator.late_write_count, 0
+        count, self._actuator.failures.late_write_count = self._actuator.failures.late_write_count, 0
         if count and context.configuration.loop.max_pushes_per_day is not None:
             times = [context.service_time + context.configuration.assumed_apply_seconds] * count
             self.pulse_history = self.pulse_history.add_pulses(times, context.now, context.clock.offset)
@@ -235,7 +235,7 @@ class Sender:
     def _classify_violation(self, violation: GuardrailViolation) -> VoidReason:
         if math.isnan(violation.value):
             return VoidReason.GUARDRAIL_STALE
-        has_pushed = (self.push and self.push.started_pulse_count) or self._actuator.push_token is not None
+        has_pushed = (self.push and self.push.started_pulse_count) or self._actuator.push.token is not None
         if self.push and violation.time + (violation.time_error or 0.0) < self.push.experiment.start:
             has_pushed = False  # A dated sample precedes the push.
         return VoidReason.GUARDRAIL if has_pushed else VoidReason.GUARDRAIL_PREEXISTING
@@ -250,7 +250,7 @@ class Sender:
         if self.push:
             self.push.abort(reason)
             self._finish_push(self.push)
-        move, token = self._actuator.move, self._actuator.push_token
+        move, token = self._actuator.move, self._actuator.push.token
         if reason in URGENT_REASONS and move and token is not None and not move.ignores_dwell:
             move.ignores_dwell = True
             for experiment_id, release in self._unproven_releases.items():
@@ -261,7 +261,7 @@ class Sender:
         """Report where the actuator, or another controller, has put other values in force than planned."""
         planned_values = experiment.compute_pulse_values(self._loop)
         applied_values = [
-            {name: self._actuator.get_applied_value(name, value) for name, value in target.items()}
+            {name: self._actuator.readback.get_applied_value(name, value) for name, value in target.items()}
             for target in self._targets
         ]
         if applied_values == planned_values:

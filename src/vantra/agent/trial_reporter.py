@@ -42,15 +42,15 @@ class TrialReporter:
     def record_agent_write(self) -> None:
         """Call after the actuator has collected its results."""
         actuator, move = self._actuator, self._actuator.move
-        if move is None or move.started_at is None or actuator.push_token is not None:
+        if move is None or move.started_at is None or actuator.push.token is not None:
             return
-        if actuator.position is not self._read_values:
-            if actuator.position is None:
+        if actuator.position.values is not self._read_values:
+            if actuator.position.values is None:
                 self.history.append_unknown_entry(self._context.now)
             else:
-                self.history.append_entry(self._context.now, actuator.position)
+                self.history.append_entry(self._context.now, actuator.position.values)
         self._read_at = self._changed_at = self._context.now
-        self._read_values = actuator.position
+        self._read_values = actuator.position.values
 
     def advance(self, can_send: bool) -> None:
         context = self._context
@@ -89,7 +89,7 @@ class TrialReporter:
                 return
             self._call = None
             if call.started_at > self._read_at:  # Otherwise the agent has written since.
-                is_stale = call.measured_at < min(self._actuator.succeeded_at, call.started_at)
+                is_stale = call.measured_at < min(self._actuator.position.succeeded_at, call.started_at)
                 self._record_reading(call.started_at, None if is_stale else call.result)
         if self._actuator.move is None and context.poll_deadline(self._read_at + interval):
             self._call = context.start_call(CallKind.READ_PARAMETERS)

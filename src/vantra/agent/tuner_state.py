@@ -48,7 +48,7 @@ class TunerState:
         loop, values, restore = context.configuration.loop, dict(self.values or {}), actuator.confirmed_move
         for name, parameter in loop.parameters.items():
             if (value := values.get(name)) is not None:
-                is_inexact = name in self.recorded_names or name in actuator.noisy_names
+                is_inexact = name in self.recorded_names or name in actuator.readback.noisy_names
                 if is_inexact and abs(reading[name] - value) <= compute_tolerance(parameter, value):
                     continue
                 is_restored = restore is not None and restore.target.get(name) == value

@@ -60,7 +60,7 @@ class WatchdogMachine:
         if self._is_locked or self._is_copy or hold is None or self._target is not hold.restore_values:
             return False
         is_confirmed = actuator.move is not None and actuator.move.finished_at is not None
-        return is_confirmed and actuator.has_neutral_proof and actuator.resolution_time == -math.inf
+        return is_confirmed and actuator.has_neutral_proof and actuator.failures.resolution_time == -math.inf
 
     def observe_agent(self, marker: Marker | None, is_locked: bool) -> None:
         if (marker, is_locked) == (self._marker, self._is_locked):
@@ -69,7 +69,7 @@ class WatchdogMachine:
         self._actuator = Actuator(context)
         self._actuator.journal.is_takeover_immediate = self._is_locked and not is_locked
         self._marker, self._is_locked, self.has_changed = marker, is_locked, True
-        self._actuator.is_exclusive = not is_locked
+        self._actuator.position.is_exclusive = not is_locked
         self._controller = Controller(context)
         self.release = self._target = None
         self._has_adopted_push = self._has_adopted_pause = False
@@ -114,7 +114,7 @@ class WatchdogMachine:
             is_confirmed = move is None or move.finished_at is not None
             if move and context.has_slow_readback:
                 # Once the controller runs, the samples show its values, and none confirms the restore.
-                resolution_time = self._actuator.resolution_time
+                resolution_time = self._actuator.failures.resolution_time
                 is_confirmed &= not math.isfinite(resolution_time)
                 seconds = context.sample_wait_seconds
                 if self._has_adopted_push and configuration.max_apply_seconds < math.inf:
@@ -149,7 +149,7 @@ class WatchdogMachine:
             hold
             and hold.restore_values
             and context.configuration.ramp_seconds
-            and actuator.push_token is None
+            and actuator.push.token is None
         ):
             seconds = PREPARATION_TRIALS * context.configuration.trial_seconds
             if context.poll_deadline(self._restore_time - seconds):
@@ -190,7 +190,9 @@ class WatchdogMachine:
                 (),
                 VoidReason.LEASE_EXPIRED,
                 push.incarnation,
-                late_write_count=self._actuator.late_write_count if marker.loop.max_pushes_per_day else 0,
+                late_write_count=self._actuator.failures.late_write_count
+                if marker.loop.max_pushes_per_day
+                else 0,
             )
 
 
