@@ -21,13 +21,14 @@ from vantra.protocol.messages import ReportAlignment
 
 # A trial starts early enough for a write that takes this multiple of the slowest recent one.
 LATENCY_FACTOR = 2
-# In cells: the most that this and the clock error may take, and a margin for the growth of that error.
-MAX_ALLOWANCE_CELLS = 0.25
-MARGIN_CELLS = 0.01
+# A loop aligns only within these bounds. Where clocks are worse, the senders' edges are too uncertain too.
+MAX_LATENCY_CELLS, MAX_CLOCK_ERROR_CELLS = 0.1, 0.025
+MARGIN_CELLS = 0.01  # For the growth of the clock error, and for early timers.
 # One late write voids a train for all of its bystanders, so the slowest one counts for this many seconds.
 LATENCY_MEMORY_SECONDS = 24 * 3600.0
-# The clock is measured this many cells before each train, unless its error will stay below the second value.
-SYNC_LEAD_CELLS, MAX_CLOCK_ERROR_CELLS = 3, 0.02
+SYNC_LEAD_CELLS = (
+    3  # The clock is measured this long before a train, unless its error stays within the bound.
+)
 _MIDDLE_OFFSET = (EARLIEST_WRITE_OFFSET + LATEST_WRITE_OFFSET) / 2
 
 
@@ -63,9 +64,13 @@ class Alignment:
     def is_supported(self) -> bool:
         """Whether the tuner is the only writer, and has recently written early in each of its trials."""
         context = self._context
-        max_seconds = MAX_ALLOWANCE_CELLS * context.configuration.settings.trial_seconds
-        is_prompt = LATENCY_FACTOR * self.write_latency[0] + 2 * self._get_min_clock_error() <= max_seconds
-        return is_prompt and not (context.has_controller or context.has_veto)
+        clock, cell_seconds = context.clock, context.configuration.settings.trial_seconds
+        return (
+            self.write_latency[0] <= MAX_LATENCY_CELLS * cell_seconds
+            and clock.is_known
+            and clock.compute_error(clock.measured_at) <= MAX_CLOCK_ERROR_CELLS * cell_seconds
+            and not (context.has_controller or context.has_veto)
+        )
 
     @property
     def has_rounds(self) -> bool:
@@ -191,10 +196,6 @@ class Alignment:
                 self._synchronized_id = train.experiment_id
                 max_error = MAX_CLOCK_ERROR_CELLS * train.cell_seconds
                 context.needs_clock_sync |= clock.compute_error(end) > max_error
-
-    def _get_min_clock_error(self) -> float:
-        clock = self._context.clock
-        return clock.compute_error(clock.measured_at) if clock.is_known else math.inf
 
     def _count_wait(self, now: float) -> None:
         if self._waiting_round and now > self._counted_until:

@@ -202,14 +202,13 @@ class AlignedTrains:
         # These are by experiment id. The bystanders are those on the suspect's channel.
         self.bystanders: dict[str, set[str]] = {}
         self._log_ratios: dict[str, FloatArray] = {}  # Unless the train's timing is not proven.
-        self.untested: list[Experiment] = []  # Each has had a lease, so it must use its level or spend it.
+        self.untested: list[Experiment] = []  # Each may have begun, so it must use its level or spend it.
         completed = {x.experiment.id: x for x in pushes if isinstance(x, CompletedPush)}
-        granted_ids = {x.experiment_id for x in context.leases if x.state is not LeaseState.CANCELLED}
+        cancelled_ids = {x.experiment_id for x in context.leases if x.state is LeaseState.CANCELLED}
         for experiment in map(index.experiments.__getitem__, index.holds[observation.loop].confirmations):
             suspect = suspects.get(ledger.sender_indexes.get(experiment.sender, -1))
-            if not (
-                suspect and experiment.train and experiment.aligned_loops and experiment.id in granted_ids
-            ):
+            has_begun = experiment.lease_start < observation.end and experiment.id not in cancelled_ids
+            if not (suspect and experiment.train and experiment.aligned_loops and has_begun):
                 continue
             members = list_members(index.topology, ledger, ledger.channels[suspect.channel])
             if not (bystanders := members.intersection(experiment.aligned_loops)):
@@ -246,12 +245,11 @@ class AlignedTrains:
         origin = max([observation.start, *(end for start, end in windows if start < train.start)])
         origin += channel.own_lag.delay
         times, values = np.array([observation.times, observation.readings[channel.model.id]], float)
-        phases = (times + observation.time_errors - train.start) / train.cell_seconds
-        phases -= np.floor((times - train.start) / train.cell_seconds)
-        is_used = (np.abs(values) < MAX_READING) & (phases <= 1 + EARLIEST_WRITE_OFFSET)
-        is_used &= (times > max(origin, train.start - MAX_LEAD_COUNT * train.cell_seconds)) & (
-            times < train.end
-        )
+        phases = (times - train.start) / train.cell_seconds % 1
+        latest_phases = phases + np.divide(observation.time_errors, train.cell_seconds)
+        is_used = (phases > -LATEST_WRITE_OFFSET) & (latest_phases <= 1 + EARLIEST_WRITE_OFFSET)
+        start = max(origin, train.start - MAX_LEAD_COUNT * train.cell_seconds)
+        is_used &= (np.abs(values) < MAX_READING) & (times > start) & (times < train.end)
         is_used &= np.diff(np.maximum.accumulate(times), prepend=-np.inf) > 0
         if is_used.any():
             boundaries = train.start + train.cell_seconds * np.arange(train.cell_count + 1)
