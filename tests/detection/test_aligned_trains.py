@@ -139,3 +139,11 @@ def test_relays_cause_false_detections_only_if_they_are_neither_aligned_nor_chec
     assert not count_relayed_detections("aligned")[1]
     assert not count_relayed_detections("late")[0]
     assert count_relayed_detections("unchecked")[1]
+
+
+@pytest.mark.parametrize("reaction", ["follow", "oppose"])
+def test_strong_relays_make_the_bystanders_hold_and_add_little_to_the_size(reaction):
+    counts = run_confirmations(RelayCase(reaction=reaction, is_coupled=True), seed=0, run_count=10)
+    assert counts["detections"] == 10
+    assert counts["trains"] - counts["aligned_trains"] >= 9
+    assert counts["size_error"] / 10 < 0.125

@@ -379,6 +379,8 @@ class _HoldAnalyzer:
                 pair.unheld_loops = sorted({*earlier, *unheld, *self._list_unavailable_loops(channel)})
                 channel.model.neighbors.setdefault(sender, Neighbor()).is_confirmed = True
                 self.decisions.add_coupling(suspect, *result)
+            if log_ratios is not None and pair.needs_held_relays:
+                channel.discard_exposed_looks(sender, [segment])
             if pair.attempt:
                 pair.attempt.unheld_loops = sorted(unheld)
             else:

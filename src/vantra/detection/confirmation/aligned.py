@@ -29,6 +29,8 @@ from vantra.protocol.rounds import Experiment, TrainDesign
 
 # After this many trains without a decision, relays may be taking the power away, so the bystanders hold.
 MAX_ALIGNED_TRAIN_COUNT = 2
+# They also do after a train with a response of this many standard errors that comes one cell late.
+MAX_RELAY_SCORE = 2.5
 # The rest affects only the power. It has the readings that precede a train, at most and as predicted.
 MAX_LEAD_COUNT, USUAL_LEAD_COUNT = 20, 6
 TRANSIENT_DEVIATION = 1e4  # In noise units.
@@ -69,7 +71,7 @@ def _has_plain_response(channel: ChannelState, test: int) -> bool:
 def offer_aligned_train(ledger: Ledger, suspect: Suspect) -> tuple[int, float, float] | None:
     """Return an entry of `DemandPayload.aligned_trains`, or None if the bystanders must hold.
 
-    They do after an attempt that has failed, or that a misaligned train has spent.
+    They do after an attempt that has failed or that a misaligned train has spent, and once relays have shown.
     """
     channel, rate = ledger.channels[suspect.channel], ledger.settings.false_alarm_rate
     sender = int(channel.tests["sender"][suspect.test])
@@ -79,7 +81,9 @@ def offer_aligned_train(ledger: Ledger, suspect: Suspect) -> tuple[int, float, f
     else:
         is_early = budget.is_first_attempt(pair, rate)
         level = budget.compute_level(pair, budget.compute_pool_debit(ledger.evidence, rate))
-    if not (is_early and noise.scale and _has_plain_response(channel, suspect.test)):
+    if pair.needs_held_relays or not (
+        is_early and noise.scale and _has_plain_response(channel, suspect.test)
+    ):
         return None
     lag = channel.build_signal_model().get_lag(sender)
     step = _estimate_effect(channel, suspect.test)
@@ -170,6 +174,17 @@ def carry_level(level: float, schedule: NDArray[np.bool_], log_ratios: FloatArra
     return level
 
 
+def has_late_response(schedule: NDArray[np.bool_], steps: cfar.Steps, placebo_factor: float) -> bool:
+    """Return whether the readings also follow the previous cell, as they do through a relay.
+
+    That cannot cause a detection, but it would bias the effect's size.
+    """
+    changes = steps.compute_changes(np.array([schedule, [False, *schedule[:-1]]]))
+    covariance = np.linalg.pinv(changes @ steps.information @ changes.T)
+    late_effect = covariance[1] @ changes @ steps.scores
+    return bool(late_effect**2 > MAX_RELAY_SCORE**2 * placebo_factor * covariance[1, 1])
+
+
 def evaluate_edges(
     schedule: NDArray[np.bool_],
     steps: cfar.Steps,
@@ -177,11 +192,15 @@ def evaluate_edges(
     sign: float,
     level: float,
     train_count: int,
+    is_relayed: bool,
 ) -> cfar.EdgeResult:
-    """Like `cfar.evaluate_edges`. `steps` may depend on the draw, because it can only prevent a detection."""
+    """Like `cfar.evaluate_edges`. `steps` may depend on the draw, because it can only prevent a detection.
+
+    A train that `is_relayed` passes its level on to one whose bystanders hold.
+    """
     rise, fall, error = (float(x[0]) for x in cfar.compute_edges(schedule[None], steps))
     threshold, carried = math.sqrt(0.5 / train_count) * error, carry_level(level, schedule, log_ratios)
-    is_detection = carried == 1 and min(sign * rise, -sign * fall) > threshold
+    is_detection = carried == 1 and not is_relayed and min(sign * rise, -sign * fall) > threshold
     next_level = 0.0 if is_detection else min(carried, cfar.MAX_CARRIED_LEVEL)
     return cfar.EdgeResult(rise, fall, threshold, level, is_detection, next_level)
 

@@ -243,7 +243,12 @@ def confirm_suspect(
         size = attempt.sign * abs(effect) / scale
         edges = cfar.evaluate_edges(schedule, tested, size, attempt.level, rng, train_count)
     else:
-        edges = aligned.evaluate_edges(schedule, tested, log_ratios, attempt.sign, attempt.level, train_count)
+        pair.needs_held_relays |= aligned.has_late_response(
+            schedule, tested, channel.model.noise.placebo_factor
+        )
+        edges = aligned.evaluate_edges(
+            schedule, tested, log_ratios, attempt.sign, attempt.level, train_count, pair.needs_held_relays
+        )
     response = steps @ equations.compute_changes(schedule[None])[0] * (not is_variance)
     trace = _build_trace(ledger, channel, push, fit, response, window)
     if raw_train:
