@@ -143,7 +143,9 @@ def test_relays_cause_false_detections_only_if_they_are_neither_aligned_nor_chec
 
 @pytest.mark.parametrize("reaction", ["follow", "oppose"])
 def test_strong_relays_make_the_bystanders_hold_and_add_little_to_the_size(reaction):
-    counts = run_confirmations(RelayCase(reaction=reaction, is_coupled=True), seed=0, run_count=10)
+    cases = (RelayCase(mode=x, reaction=reaction, is_coupled=True) for x in ("aligned", "held"))
+    counts, held_counts = (run_confirmations(x, seed=0, run_count=10) for x in cases)
     assert counts["detections"] == 10
     assert counts["trains"] - counts["aligned_trains"] >= 9
-    assert counts["size_error"] / 10 < 0.125
+    # All runs share one screening, and with it most of the size's error.
+    assert counts["size_ratio"] / 10 == pytest.approx(held_counts["size_ratio"] / 10, abs=0.03)
