@@ -31,7 +31,9 @@ from vantra.store.receivers import ReceiverRepository
 # Several times what the nodes analyse for one worker at once, so that each free node finds work for itself.
 MAX_CONCURRENT_ANALYSES = 16 * BATCH_SIZE
 # In a large fleet, analyses start together at this interval of event-loop time, so that they share requests.
-START_INTERVAL_SECONDS = 0.25
+BATCH_INTERVAL_SECONDS = 0.25
+# With this many analyses queued, saves wait for that interval too. Results from many nodes arrive singly.
+MIN_BACKLOG_FOR_SAVE_DELAY = 3 * BATCH_SIZE
 
 
 def _count_loops(active_round: ActiveRound) -> int:
@@ -56,7 +58,7 @@ class Analyzer:
         self._retry = partial(retry_store_errors, retry_seconds=timing.retry_seconds)
         self._timing = timing
         self._backlog = Backlog(store)
-        self._start_timer = BatchTimer()
+        self._start_timer, self._save_timer = BatchTimer(), BatchTimer()
         self._analysis_limit = asyncio.Semaphore(MAX_CONCURRENT_ANALYSES)
 
     async def run(self) -> None:
@@ -83,7 +85,7 @@ class Analyzer:
             with backlog.track_item(packed.header.round_id) if is_tracked else nullcontext():
                 async with self._analysis_limit:
                     if is_large:
-                        await self._start_timer.wait_for_batch(START_INTERVAL_SECONDS)
+                        await self._start_timer.wait_for_batch(BATCH_INTERVAL_SECONDS)
                     if active_round.is_finished:
                         break
                     is_saved = await self._save_analysis(active_round, packed, context, report)
@@ -131,6 +133,8 @@ class Analyzer:
         void_counts = Counter(x for name, x in result.analysis.voids.items() if name in completed_ids)
         put = build_report_put(round_id, loop_id, replace(report, void_counts=void_counts))
         started_at = get_time()
+        if self._backlog.item_count >= MIN_BACKLOG_FOR_SAVE_DELAY:
+            await self._save_timer.wait_for_batch(BATCH_INTERVAL_SECONDS)
         if not await self._retry(
             partial(receivers.commit_write, write, stored.revision, [round_guard], [put])
         ):

@@ -36,6 +36,10 @@ class Backlog:
         self._has_items = asyncio.Event()
         self._advanced_at = 0.0
 
+    @property
+    def item_count(self) -> int:
+        return self._counts.total()
+
     @contextmanager
     def track_item(self, round_id: int) -> Iterator[None]:
         get_time = asyncio.get_running_loop().time
