@@ -7,6 +7,7 @@ from collections.abc import Collection
 from functools import partial
 
 from vantra.clock import sleep_for
+from vantra.coordinator.analysis.backlog import read_backlog_revision
 from vantra.coordinator.analysis.outcomes import RoundOutcome
 from vantra.coordinator.fleet_registry import FleetVersion
 from vantra.coordinator.round_feed import ActiveRound
@@ -297,9 +298,10 @@ class SweepRounds:
                 return
             # A loop that is offline counts as held until its planned end, unless it returns meanwhile.
             await sleep_for(clock, timeout if active_round.is_futile else min_timeout)
-        previous_count = len(missing_loops) + 1
-        while len(missing_loops) < previous_count and any(
-            map(self._cluster.presence.is_online, missing_loops)
-        ):
-            previous_count = len(missing_loops)
-            await asyncio.sleep(REPORT_GRACE_SECONDS + REPORT_GRACE_SECONDS_PER_LOOP * previous_count)
+        previous_progress = None
+        while any(map(self._cluster.presence.is_online, missing_loops)):
+            progress = len(missing_loops), await read_backlog_revision(self._cluster.store, plan.id)
+            if progress == previous_progress:
+                return
+            previous_progress = progress
+            await asyncio.sleep(REPORT_GRACE_SECONDS + REPORT_GRACE_SECONDS_PER_LOOP * len(missing_loops))
