@@ -1,13 +1,14 @@
 import asyncio
 import os
 import signal
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
 from vantra.coordinator.analysis.hold_inputs import encode_inputs
 from vantra.coordinator.analysis.packed_observation import pack_observation
-from vantra.coordinator.analysis.process import AnalysisProcess, Priority
+from vantra.coordinator.analysis.process import AnalysisProcess, Priority, select_process
 from vantra.coordinator.analysis.trial_logs import EncodedTrialLogs, encode_trial_log
 from vantra.detection.analysis import analyze_hold
 from vantra.fleet.model import Settings
@@ -151,3 +152,13 @@ async def test_analysis_process_without_cpu_time_is_replaced_at_a_higher_priorit
         assert analyzer.priority is Priority.NICE
     finally:
         await analyzer.close()
+
+
+def test_second_process_is_used_behind_a_full_batch_once_the_first_has_started():
+    first, second = processes = [AnalysisProcess(), AnalysisProcess()]
+    first.pending_count = first.batch_size
+    assert select_process(processes) is first
+    first.child = SimpleNamespace(has_answered=True)
+    assert select_process(processes) is second
+    first.pending_count -= 1
+    assert select_process(processes) is first

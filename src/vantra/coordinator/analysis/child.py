@@ -66,6 +66,7 @@ class AnalysisChild:
         """A server must not set `may_fork`, because the child would keep its sockets open."""
         process_type = multiprocessing.Process if may_fork else multiprocessing.get_context("spawn").Process
         self._connection, child_connection = multiprocessing.Pipe()
+        self.has_answered = False
         self._send_lock, self._receive_lock = asyncio.Lock(), asyncio.Lock()
         self._threads = ThreadPoolExecutor(2)  # Its own, because they block for whole batches.
         self.process = process_type(target=_serve_requests, args=(child_connection, priority), daemon=True)
@@ -79,7 +80,8 @@ class AnalysisChild:
 
     def receive_results(self) -> list[EncodedAnalysis | None]:
         """Return the results of `analyze_stored_hold`, with None for each call that raised an error."""
-        return msgspec.msgpack.decode(self._connection.recv_bytes(), type=list[EncodedAnalysis | None])
+        data, self.has_answered = self._connection.recv_bytes(), True
+        return msgspec.msgpack.decode(data, type=list[EncodedAnalysis | None])
 
     def fileno(self) -> int:
         """Return a descriptor that is readable once the child sends results, or has exited."""
@@ -124,7 +126,8 @@ def _serve_requests(connection: Connection, priority: Priority | None) -> None:
     bytes(MMAP_THRESHOLD_BYTES)
     gc.freeze()
     gc.set_threshold(100_000)  # An analysis leaves few reference cycles.
-    _set_scheduling_policy(priority)
-    for data in _receive_requests(connection):
+    for index, data in enumerate(_receive_requests(connection)):
+        if index == 1:  # The parent checks for starvation only after the first answer.
+            _set_scheduling_policy(priority)
         batch = msgspec.msgpack.decode(data, type=list[AnalysisArguments])
         connection.send_bytes(msgspec.msgpack.encode([_run_job(*arguments) for arguments in batch]))

@@ -8,6 +8,7 @@ import logging
 import math
 import time
 from collections.abc import Sequence
+from itertools import takewhile
 
 import psutil
 
@@ -22,7 +23,8 @@ logger = logging.getLogger(__name__)
 # A node has a worker for every two cores by default, so the detector can use every core that is idle.
 PROCESSES_PER_WORKER = 2
 # A child on idle cores is starved if it gets less than this share of a core in one interval of a batch.
-STARVATION_INTERVAL_SECONDS = 2.0
+# Its replacement takes seconds of CPU time to start, so a brief shortage must not count.
+STARVATION_INTERVAL_SECONDS = 5.0
 MIN_CORE_SHARE = 0.05
 # Includes the start of the child. One that takes longer is replaced.
 BATCH_TIMEOUT_SECONDS = 120.0
@@ -82,14 +84,17 @@ class AnalysisProcess:
         results = asyncio.create_task(child.analyze_batch(batch))
         try:
             while self.priority is Priority.IDLE:
-                started_at = time.monotonic()
+                started_at, has_started = time.monotonic(), child.has_answered
                 await asyncio.wait([results], timeout=STARVATION_INTERVAL_SECONDS)
                 if results.done():
                     break
                 previous_seconds, cpu_seconds = cpu_seconds, _read_cpu_seconds(child)
                 if time.monotonic() - started_at > 1.25 * STARVATION_INTERVAL_SECONDS:
                     continue  # The whole node was paused.
-                if cpu_seconds - previous_seconds < MIN_CORE_SHARE * STARVATION_INTERVAL_SECONDS:
+                if (
+                    has_started
+                    and cpu_seconds - previous_seconds < MIN_CORE_SHARE * STARVATION_INTERVAL_SECONDS
+                ):
                     self.priority = Priority.NICE
                     raise TimeoutError("the machine has no idle core")
             return await results
@@ -98,8 +103,9 @@ class AnalysisProcess:
 
 
 def select_process(processes: Sequence[AnalysisProcess]) -> AnalysisProcess:
-    """Return the process with the fewest whole batches. The second child starts only behind a full batch."""
-    return min(processes, key=lambda process: process.pending_count // process.batch_size)
+    """Return the process with the fewest whole batches. A child starts once those before it have answered."""
+    count = 1 + sum(1 for _ in takewhile(lambda x: x.child and x.child.has_answered, processes))
+    return min(processes[:count], key=lambda process: process.pending_count // process.batch_size)
 
 
 def _read_cpu_seconds(child: AnalysisChild) -> float:
