@@ -10,13 +10,13 @@ from unittest.mock import patch
 import msgspec
 
 from vantra.coordinator.round_feed import ActiveRound
-from vantra.coordinator.sweeps.context import SweepContext
-from vantra.coordinator.sweeps.rounds import SweepRounds
+from vantra.coordinator.sweeps.round_writer import RoundWriter
 from vantra.protocol.rounds import RoundPlan
 from vantra.protocol.sweeps import Sweep
 from vantra.simulation.run_record import ACTUATIONS_FILE, FAULTS_FILE, VERDICTS_FILE, write_rows
 from vantra.simulation.scenario import load_scenario
 from vantra.simulation.virtual.runner import run_simulation
+from vantra.store.interface import Compare
 
 
 def main() -> None:
@@ -28,12 +28,12 @@ def main() -> None:
     directory, started_at = arguments.output_directory, time.monotonic()
     (directory / "record").mkdir(parents=True)
     (directory / "scenario").symlink_to(arguments.scenario_directory.resolve())
-    save_round = SweepRounds.save_round
+    save_round = RoundWriter.save_round
 
     async def record_plan(
-        rounds: SweepRounds, context: SweepContext, plan: RoundPlan, *arguments: Any
+        rounds: RoundWriter, compares: list[Compare], plan: RoundPlan, *arguments: Any
     ) -> ActiveRound:
-        active_round = await save_round(rounds, context, plan, *arguments)
+        active_round = await save_round(rounds, compares, plan, *arguments)
         with (directory / "plans.jsonl").open("ab") as file:
             file.write(msgspec.json.encode({"plan": plan}) + b"\n")
         return active_round
@@ -42,7 +42,7 @@ def main() -> None:
         row = {"seconds": round(time.monotonic() - started_at), "plant_hours": round(seconds / 3600, 2)}
         print(json.dumps(row | {"open_count": sweep.progress.open_count}), flush=True)
 
-    with patch.object(SweepRounds, "save_round", record_plan):
+    with patch.object(RoundWriter, "save_round", record_plan):
         scenario = load_scenario(arguments.scenario_directory)
         result = run_simulation(scenario, arguments.seed, on_progress=print_progress)
     print(msgspec.json.encode(result.sweep).decode())

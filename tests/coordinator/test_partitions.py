@@ -8,7 +8,6 @@ from msgspec.structs import replace
 
 from tests.coordinator.sweep_harness import DAY, HOUR, build_fleet, build_loop
 from tests.simulation.schedules import list_failed_checks
-from vantra.coordinator.sweeps.context import SweepContext
 from vantra.coordinator.sweeps.rounds import SweepRounds
 from vantra.detection import requests
 from vantra.detection.evidence import decode_evidence
@@ -36,7 +35,7 @@ from vantra.simulation.timeline import Timeline, compute_peak_concurrency
 from vantra.simulation.virtual.deployment import Deployment, export_verdicts
 from vantra.simulation.virtual.runner import run_simulation, run_strictly
 from vantra.store.partitions import PARTITIONS_KEY, load_partitions
-from vantra.store.sweeps import StaleStateError, SweepControl
+from vantra.store.sweeps import StaleStateError
 
 FAILOVERS = tuple(
     Fault(kind, Target.LEADER, trigger, 300, earliest_time=900 * index)
@@ -136,7 +135,7 @@ def test_without_the_reservations_of_an_earlier_leader_two_rounds_share_a_resour
     async def reserve_nothing(*_):
         pass
 
-    monkeypatch.setattr("vantra.coordinator.sweeps.claims.LeaderReservations.reserve_rounds", reserve_nothing)
+    monkeypatch.setattr("vantra.coordinator.sweeps.claims.SharedReservations.reserve_rounds", reserve_nothing)
     assert find_conflicts(monkeypatch, FAILOVERS)
 
 
@@ -166,18 +165,15 @@ def test_store_refuses_the_overlapping_round_of_a_second_planner():
 
     async def save_rounds(node):
         fence, fleet = node.election.leadership.fence, node.fleets.current
-        context, now = SweepContext(SweepControl(), fleet, [fence], 0.0), node.service_clock.get_time()
+        now = node.service_clock.get_time()
         first, second = SweepRounds(node, fence), SweepRounds(node, fence)
 
         async def save_round(rounds, round_id, loop_id):
             plan = RoundPlan(round_id, 1, now + 600, now + 900, (Hold(loop_id, now + 600, now + 900),), ())
-            await rounds.save_round(context, plan, fleet, f"partition-{round_id}", None)
+            await rounds.save_round([fence], plan, fleet, f"partition-{round_id}", None)
 
         await asyncio.sleep(60)  # The idle driver claims the counter too, after each change of the policy.
-        await second.claim_rounds()
-        await first.claim_rounds()
         await save_round(first, 1, "link-feed-00")
-        await second.claim_rounds()
         with pytest.raises(StaleStateError, match="lock 'feed-01' is reserved by 1"):
             await save_round(second, 2, "own-feed-01")
         await save_round(second, 3, "own-feed-05")

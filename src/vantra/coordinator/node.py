@@ -56,6 +56,7 @@ from vantra.coordinator.statistics import Statistics
 from vantra.coordinator.sweeps.driver import SweepDriver
 from vantra.coordinator.sweeps.opening import share_sweep_opening
 from vantra.coordinator.sweeps.operations import SweepService
+from vantra.coordinator.sweeps.owner import own_partitions
 from vantra.coordinator.sweeps.policy_updates import PolicyUpdates
 from vantra.coordinator.sweeps.receiver_changes import ReceiverChanges
 from vantra.coordinator.tasks import RequestTasks, RunBlocking, run_inline, supervise_job
@@ -100,7 +101,7 @@ class Coordinator:
         Coordinators with the same non-empty `clock_domain` must read the same `clock`.
         Without `undo_log`, a cursor expires when its revision is compacted.
         """
-        timing = timing or CoordinatorTiming()
+        self.timing = timing = timing or CoordinatorTiming()
         self.node_id = node_id
         store = AuditedStore(store)
         self.store: Store = store
@@ -350,6 +351,7 @@ class Coordinator:
                 if self._role is not CoordinatorRole.SERVER:  # Every node has a worker with another role.
                     for job in (
                         self.reconciler.run,
+                        partial(own_partitions, self, self._rng),
                         partial(free_space_periodically, self.store, self.election, self._heartbeat_seconds),
                     ):
                         group.create_task(supervise_job(job))

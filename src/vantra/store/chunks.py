@@ -173,8 +173,13 @@ def find_chunk_owner(key: str) -> str | None:
     return unquote(key.split("/")[1]) if key.startswith(CHUNK_PREFIX) else None
 
 
+def get_chunk_root(prefix: str) -> str:
+    """Return the prefix of the chunks of all keys below `prefix`."""
+    return CHUNK_PREFIX + quote(prefix, safe="")
+
+
 def _get_chunk_prefix(key: str) -> str:
-    return f"{CHUNK_PREFIX}{quote(key, safe='')}/"
+    return f"{get_chunk_root(key)}/"
 
 
 def _get_generation(marker_revision: int, old_generation: int) -> int:

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Mapping, Sequence
 from contextlib import nullcontext
+from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
@@ -12,11 +13,13 @@ from vantra.protocol.rounds import Experiment, HeldTime, Hold, RoundPlan
 from vantra.store.chunks import list_chunked_deletes, load_chunked, resolve_chunked, save_chunked
 from vantra.store.codec import Codec, Record, SkipCorruptRecord
 from vantra.store.interface import Compare, Delete, Entry, Put, Store
-from vantra.store.mirror import iterate_pages, load_prefix
+from vantra.store.mirror import decode_optional, iterate_pages, load_prefix
 
 ROUND_PREFIX = "round/"
 ROUND_COUNTER_KEY = f"{ROUND_PREFIX}counter"
+MAX_LOGGED_COUNT = 1024
 
+_LOG_KEY = "saved-rounds"
 _LEDGER_PREFIX = "ledger/"
 _LEDGER_PAGE_SIZE = 32
 _ITEMS_PER_YIELD = 256
@@ -33,6 +36,32 @@ class RoundHeader(msgspec.Struct, frozen=True):
     held_quota: int | None = None  # How many loops it may hold at once. None for all that the fleet allows.
 
 
+class RoundCounter(NamedTuple):
+    last_id: int  # The highest that was allocated.
+    guard: Compare  # True until an id is allocated or a round is saved.
+    saved_ids: tuple[int, ...]  # The last rounds in the order of their saves, which is not that of their ids.
+
+    @property
+    def last_saved_id(self) -> int:
+        return self.saved_ids[-1] if self.saved_ids else 0
+
+    def list_later_ids(self, last_saved_id: int) -> tuple[int, ...] | None:
+        """Return the rounds that were saved after `last_saved_id`, or None if they are no longer known."""
+        if last_saved_id in self.saved_ids:
+            return self.saved_ids[self.saved_ids.index(last_saved_id) + 1 :]
+        return None if last_saved_id or len(self.saved_ids) >= MAX_LOGGED_COUNT else self.saved_ids
+
+    def add_round(self, round_id: int) -> "RoundCounter":
+        saved_ids = (*self.saved_ids, round_id)[-MAX_LOGGED_COUNT:]
+        return RoundCounter(max(self.last_id, round_id), self.guard, saved_ids)
+
+
+class _RoundLog(msgspec.Struct, frozen=True):
+    saved_ids: tuple[int, ...] = ()
+
+
+_NEW_COUNTER = RoundCounter(0, Compare(ROUND_COUNTER_KEY, 0), ())
+_LOG_CODEC = Codec(_RoundLog)
 HEADER_CODEC = Codec(RoundHeader)
 PLAN_CODEC = Codec(RoundPlan)
 _USAGE_CODEC = Codec(RoundUsage)
@@ -96,32 +125,40 @@ class RoundRepository:
     def __init__(self, store: Store) -> None:
         self._store = store
 
-    async def claim_counter(self, fence: Compare) -> tuple[int, Compare] | None:
-        """Make every delayed `save_round` fail. Return the last round id and the next save's compare."""
-        entry = await self._store.get(ROUND_COUNTER_KEY)
-        last_round_id = _COUNTER_CODEC.decode(entry.value) if entry else 0
-        revision = await self._store.commit(
-            [fence, Compare(ROUND_COUNTER_KEY, entry.revision if entry else 0)],
-            [Put(ROUND_COUNTER_KEY, _COUNTER_CODEC.encode(last_round_id))],
-        )
-        return None if revision is None else (last_round_id, Compare(ROUND_COUNTER_KEY, revision))
+    async def load_counter(self) -> RoundCounter:
+        entry, log = await self._store.get_many([ROUND_COUNTER_KEY, _LOG_KEY])
+        if entry is None:
+            return _NEW_COUNTER
+        saved_ids = (decode_optional(log, _LOG_CODEC.decode) or _RoundLog()).saved_ids
+        return RoundCounter(_COUNTER_CODEC.decode(entry.value), Compare(entry.key, entry.revision), saved_ids)
+
+    async def increase_counter(
+        self, counter: RoundCounter, increment: int, compares: Sequence[Compare]
+    ) -> RoundCounter | None:
+        """Even an `increment` of 0 makes every delayed `save_round` fail."""
+        last_id = counter.last_id + increment
+        put = Put(ROUND_COUNTER_KEY, _COUNTER_CODEC.encode(last_id))
+        revision = await self._store.commit([*compares, counter.guard], [put])
+        return RoundCounter(last_id, Compare(put.key, revision), counter.saved_ids) if revision else None
 
     async def save_round(
         self,
         plan: RoundPlan,
         fleet_version: int,
         compares: Sequence[Compare] = (),
-        last_round_id: int = 0,
+        counter: RoundCounter = _NEW_COUNTER,
         cancelled_experiments: Mapping[str, float] | None = None,
         held_quota: int | None = None,
     ) -> int | None:
-        """Publish `plan`, and set the counter to the larger of its id and `last_round_id`."""
+        """Publish `plan`, and add it to `counter`. The caller must compare the guard of that."""
+        counter = counter.add_round(plan.id)
         header = RoundHeader(
             fleet_version, cancelled_experiments=dict(cancelled_experiments or {}), held_quota=held_quota
         )
         operations = [
             Put(get_header_key(plan.id), HEADER_CODEC.encode(header)),
-            Put(ROUND_COUNTER_KEY, _COUNTER_CODEC.encode(max(plan.id, last_round_id))),
+            Put(ROUND_COUNTER_KEY, _COUNTER_CODEC.encode(counter.last_id)),
+            Put(_LOG_KEY, _LOG_CODEC.encode(_RoundLog(counter.saved_ids))),
         ]
         return await save_chunked(
             self._store, get_plan_key(plan.id), PLAN_CODEC.encode(plan), compares, operations

@@ -23,6 +23,7 @@ from vantra.protocol.sweeps import (
 from vantra.store.chunks import (
     compress_value,
     decompress_value,
+    get_chunk_root,
     list_chunked_deletes,
     load_chunked,
     save_chunked,
@@ -43,18 +44,23 @@ from vantra.store.interface import (
 from vantra.store.mirror import decode_optional, load_prefix, load_readable
 
 CONTROL_KEY = "sweep/control"
+PROGRESS_KEY = "sweep/progress"
+# See `vantra.store.owners` for these three.
+OWNER_PREFIX = "sweep/owner/"
+OWNER_STATUS_PREFIX = "sweep/owner-status/"
+CREDIT_KEY = "sweep/credit"
 
 _PAUSE_MARKER_KEY = "sweep/fallback/pause"
 _CONTROL_COPY_KEY = "sweep/fallback/copy"
 _CONTROL_KEYS = (CONTROL_KEY, _PAUSE_MARKER_KEY, _CONTROL_COPY_KEY)
 _MAX_COPY_BYTES = 200_000  # It fits a transaction beside the largest record and a chunk.
-_PROGRESS_KEY = "sweep/progress"
 _LIMITS_KEY = "sweep/limits"
 _COST_KEY = "sweep/cost"
 _CLAIM_PREFIX = "sweep/claim/"
 _EFFORT_PREFIX = "sweep/effort/"
 _NEW_LOOP_KEY = "sweep/new-loops"
 _ABSENCE_PREFIX = "sweep/absence/"
+_SPAN_KEY = "sweep/unseen-span"  # Written with each new `Absence.unseen_span`.
 
 Result = TypeVar("Result")
 
@@ -120,7 +126,7 @@ class CostRecord(msgspec.Struct, frozen=True):
 
 
 CONTROL_CODEC = Codec(SweepControl)
-_PROGRESS_CODEC = Codec(SweepProgress)
+PROGRESS_CODEC = Codec(SweepProgress)
 _LIMITS_CODEC = Codec(dict[str, LoopLimit])
 _EFFORT_CODEC = Codec(ComponentEffort)
 _COST_CODEC = Codec(CostRecord)
@@ -139,9 +145,9 @@ class SweepRepository:
         return _decode_control(await self._store.get_many(_CONTROL_KEYS))
 
     async def load_control_with_progress(self) -> SweepControl:
-        *control_entries, progress_entry = await self._store.get_many([*_CONTROL_KEYS, _PROGRESS_KEY])
+        *control_entries, progress_entry = await self._store.get_many([*_CONTROL_KEYS, PROGRESS_KEY])
         control, _ = _decode_control(control_entries)
-        progress = decode_optional(progress_entry, _PROGRESS_CODEC.decode)
+        progress = decode_optional(progress_entry, PROGRESS_CODEC.decode)
         if control.active_sweep is None or progress is None:
             return control
         sweep = msgspec.structs.replace(control.active_sweep, progress=progress)
@@ -190,9 +196,9 @@ class SweepRepository:
 
     async def load_progress(self) -> tuple[SweepProgress | None, Compare]:
         """Return the active sweep's saved progress, and a compare that is true until it changes."""
-        if (entry := await self._store.get(_PROGRESS_KEY)) is None:
-            return None, Compare(_PROGRESS_KEY, 0)
-        return decode_optional(entry, _PROGRESS_CODEC.decode), Compare(_PROGRESS_KEY, entry.revision)
+        if (entry := await self._store.get(PROGRESS_KEY)) is None:
+            return None, Compare(PROGRESS_KEY, 0)
+        return decode_optional(entry, PROGRESS_CODEC.decode), Compare(PROGRESS_KEY, entry.revision)
 
     async def save_progress(self, progress: SweepProgress, compares: Sequence[Compare]) -> int | None:
         return await self._store.commit(compares, [build_progress_put(progress)])
@@ -239,8 +245,13 @@ class SweepRepository:
             for e in page.entries
         }
 
+    async def load_span_guard(self) -> Compare:
+        """Return a compare that is true until records are saved with `has_new_spans`."""
+        entry = await self._store.get(_SPAN_KEY)
+        return Compare(_SPAN_KEY, entry.revision if entry else 0)
+
     async def save_absences(
-        self, absences: Mapping[str, Absence | None], compares: Sequence[Compare]
+        self, absences: Mapping[str, Absence | None], compares: Sequence[Compare], has_new_spans: bool = False
     ) -> None:
         """None deletes a loop's record. The save is not atomic, and raises `StaleStateError`."""
         writes = [
@@ -249,19 +260,27 @@ class SweepRepository:
             else Delete(_ABSENCE_PREFIX + x)
             for x, absence in absences.items()
         ]
-        for start in range(0, len(writes), MAX_TRANSACTION_OPERATIONS):
+        markers = [Put(_SPAN_KEY, b"")] * has_new_spans
+        for start in range(0, len(writes), batch_size := MAX_TRANSACTION_OPERATIONS - len(markers)):
             require_commit(
-                await self._store.commit(compares, writes[start : start + MAX_TRANSACTION_OPERATIONS])
+                await self._store.commit(compares, [*writes[start : start + batch_size], *markers])
             )
 
 
 def build_progress_put(progress: SweepProgress) -> Put:
-    return Put(_PROGRESS_KEY, _PROGRESS_CODEC.encode(progress))
+    return Put(PROGRESS_KEY, PROGRESS_CODEC.encode(progress))
 
 
 def list_progress_deletes() -> list[Delete]:
     """Return the writes that discard the active sweep's progress."""
-    return [Delete(_PROGRESS_KEY), *(Delete(x, is_prefix=True) for x in (_EFFORT_PREFIX, _CLAIM_PREFIX))]
+    prefixes = (
+        _EFFORT_PREFIX,
+        _CLAIM_PREFIX,
+        OWNER_PREFIX,
+        OWNER_STATUS_PREFIX,
+        get_chunk_root(OWNER_STATUS_PREFIX),
+    )
+    return [Delete(PROGRESS_KEY), Delete(CREDIT_KEY), *(Delete(x, is_prefix=True) for x in prefixes)]
 
 
 def _decode_control(entries: Sequence[Entry | None]) -> tuple[SweepControl, Compare]:

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import Counter
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Collection, Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -17,6 +17,7 @@ from vantra.planning.sweeps.rules import GRACE_TRIALS
 from vantra.protocol.records import VoidReason
 from vantra.protocol.sweeps import NEW_LOOPS_ACTOR, RETURN_ACTOR, PairScope, Sweep, SweepProgress, SweepState
 from vantra.protocol.verdicts import UndecidedReason
+from vantra.store.interface import Compare
 from vantra.store.sweeps import Absence, require_commit
 
 MIN_GRACE_SECONDS = 30.0  # Event-loop time.
@@ -32,9 +33,10 @@ def _merge_spans(span: tuple[float, float], other: tuple[float, float] | None) -
 class LoopAbsences:
     """`record_presence` must listen to `Presence`. Records are durable; timers restart on failover."""
 
-    def __init__(self, cluster: ClusterState, receivers: SweepReceivers) -> None:
+    def __init__(self, cluster: ClusterState) -> None:
+        self.has_other_writers = False  # Owners in other processes record absences too.
         self._cluster = cluster
-        self._receivers = receivers
+        self._span_guards: list[Compare] = []  # An owner must not overwrite a span that the leader has added.
         self._records: dict[str, Absence] = {}
         self._started_at = cluster.service_clock.get_time()
         self._disconnected_at: dict[str, float] = {}  # Of offline loops.
@@ -63,7 +65,13 @@ class LoopAbsences:
             self._has_unsaved_spans.set()
 
     async def load_records(self) -> None:
-        self._records = await self._cluster.sweeps.repository.load_absences()
+        self._records, self._span_guards = await self._cluster.sweeps.repository.load_absences(), []
+
+    async def synchronize_records(self) -> None:
+        if self.has_other_writers:
+            guard = await self._cluster.sweeps.repository.load_span_guard()
+            await self.load_records()
+            self._span_guards = [guard]
 
     def list_unavailable_loops(
         self, context: SweepContext, loop_ids: Collection[str]
@@ -99,6 +107,7 @@ class LoopAbsences:
                 if x not in self._records
                 or (sweep.kind == "full" and replace(self._records[x], unseen_span=None) != absence)
             },
+            self._span_guards,
         )
 
     async def close_sweep(
@@ -160,18 +169,17 @@ class LoopAbsences:
         batches = [] if context.control.active_sweep else [self._record_new_loops(context)]
         await run_until_first_returns(self._poll_returns(context), *batches)
 
-    async def follow_returns(self, context: SweepContext, on_resume: Callable[[], object]) -> None:
+    async def follow_returns(self, context: SweepContext, receivers: SweepReceivers) -> None:
         """Open the pairs of returned loops beside the rounds of a full sweep, until cancelled."""
         while True:
             await self._poll_returns(context)
-            await self.resume_returned_loops(context)
-            on_resume()
+            await self.resume_returned_loops(context, receivers)
 
-    async def resume_returned_loops(self, context: SweepContext) -> None:
+    async def resume_returned_loops(self, context: SweepContext, receivers: SweepReceivers) -> None:
         if self._unsaved_spans:
             await self._save_spans(context)
         if loop_ids := self.list_returned_loops(context):
-            await self.measure_returned_loops(context, loop_ids)
+            await self.measure_returned_loops(context, receivers, loop_ids)
 
     async def _record_new_loops(self, context: SweepContext) -> None:
         """The loops of a batch count as absent, so that their pairs are measured once they are online."""
@@ -188,8 +196,11 @@ class LoopAbsences:
         interval_seconds = RETURN_CHECK_TRIALS * context.fleet.topology.settings.trial_seconds
         while not self.list_returned_loops(context):
             await sleep_for(self._cluster.service_clock, interval_seconds)
+            await self.synchronize_records()
 
-    async def measure_returned_loops(self, context: SweepContext, loop_ids: list[str]) -> None:
+    async def measure_returned_loops(
+        self, context: SweepContext, receivers: SweepReceivers, loop_ids: list[str]
+    ) -> None:
         """Open the pairs that `loop_ids` concern in the active sweep, or else start a retest that will."""
         topology, sweep = context.fleet.topology, context.control.active_sweep
         if self._unsaved_spans:
@@ -197,14 +208,14 @@ class LoopAbsences:
             return
         spans = {x: span for x in loop_ids if (span := self._records[x].unseen_span)}
         times = {x: time for x in loop_ids if (time := self._records[x].placed_at)}
-        pairs = await self._receivers.load_returned_pairs(topology, loop_ids, spans, times)
+        pairs = await receivers.load_returned_pairs(topology, loop_ids, spans, times)
         if pairs and not sweep:
             await self._start_retest(
                 context, loop_ids, sum(map(len, pairs.values())), NEW_LOOPS_ACTOR if times else RETURN_ACTOR
             )
             return
         if sweep:
-            await self._receivers.resume_pairs(topology, sweep, pairs)
+            await receivers.resume_pairs(topology, sweep, pairs)
         absence = Absence(sweep.id, has_returned=True) if sweep and sweep.kind == "full" else None
         await self._save_records(context, dict.fromkeys(loop_ids, absence))
 
@@ -216,7 +227,7 @@ class LoopAbsences:
                 x: replace(self._records.get(x, Absence(sweep.id)), unseen_span=span)
                 for x, span in spans.items()
             }
-            await self._save_records(context, records)
+            await self._save_records(context, records, has_new_spans=True)
         self._unsaved_spans = {x: span for x, span in self._unsaved_spans.items() if span != spans.get(x)}
         if not self._unsaved_spans:
             self._has_unsaved_spans.clear()
@@ -255,13 +266,21 @@ class LoopAbsences:
         trial_seconds = context.fleet.topology.settings.trial_seconds
         return max(GRACE_TRIALS * trial_seconds, MIN_GRACE_SECONDS * self._cluster.service_clock.speed)
 
-    async def _save_records(self, context: SweepContext, records: Mapping[str, Absence | None]) -> None:
+    async def _save_records(
+        self,
+        context: SweepContext,
+        records: Mapping[str, Absence | None],
+        compares: Sequence[Compare] = (),
+        has_new_spans: bool = False,
+    ) -> None:
         """A record keeps its `unseen_span` until it is deleted."""
         records = dict(records)
         for loop_id, absence in records.items():
             if absence and (span := self._records.get(loop_id, absence).unseen_span):
                 records[loop_id] = replace(absence, unseen_span=_merge_spans(span, absence.unseen_span))
-        await self._cluster.sweeps.repository.save_absences(records, context.compares)
+        await self._cluster.sweeps.repository.save_absences(
+            records, [*context.compares, *compares], has_new_spans
+        )
         for loop_id, absence in records.items():
             previous = self._records.pop(loop_id, None)
             if absence:

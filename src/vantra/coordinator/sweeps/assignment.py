@@ -1,6 +1,9 @@
 """Keeps the stored assignment of resources to partitions."""
 
 import logging
+from collections.abc import Collection, Mapping
+from dataclasses import dataclass
+from typing import Protocol
 
 from vantra.coordinator.sweeps.context import ClusterState, SweepContext
 from vantra.fleet.topology import Topology
@@ -10,6 +13,7 @@ from vantra.planning.sweeps.graph_cut import (
     MAX_SIZE_RATIO,
     assign_resources,
 )
+from vantra.planning.sweeps.partitions import Partition
 from vantra.protocol.sweeps import Sweep, SweepPolicy
 from vantra.store.partitions import CutOptions, PartitionRecord, load_partitions, save_partitions
 from vantra.store.sweeps import require_commit
@@ -64,3 +68,29 @@ class AssignmentCache:
             )
         self._record = record
         return record.assignment
+
+
+class PartitionScope(Protocol):
+    """The partitions that one process plans."""
+
+    numbers: frozenset[int] | None  # None for all.
+
+    async def load_assignment(self, topology: Topology) -> Mapping[str, int]: ...
+
+    async def load_demands(self, partitions: Collection[Partition]) -> None: ...
+
+
+@dataclass
+class FleetScope:
+    """The `PartitionScope` of a leader that plans by itself, and so has all demands."""
+
+    assignments: AssignmentCache
+    context: SweepContext
+    sweep: Sweep
+    numbers: frozenset[int] | None = None
+
+    async def load_assignment(self, topology: Topology) -> Mapping[str, int]:
+        return await self.assignments.load_assignment(self.context, topology, self.sweep)
+
+    async def load_demands(self, partitions: Collection[Partition]) -> None:
+        pass

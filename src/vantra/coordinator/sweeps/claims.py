@@ -1,12 +1,12 @@
-"""The leader's reservations, and one partition's claims on them.
+"""A process's reservations, and one partition's claims on them.
 
-The store enforces them. `SweepRounds.save_round` checks a round against all unfinished ones, and commits only
-if the round counter shows that no process has saved another since.
+The store enforces them; see `round_writer`. Claims and priorities only avoid conflicts and starvation, so the
+owners exchange their partitions' requests with a delay, and their claims not at all.
 """
 
 import asyncio
 import math
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
 from contextlib import suppress
 
 from msgspec.structs import replace
@@ -24,6 +24,7 @@ from vantra.planning.sweeps.reservations import (
     Reservations,
     build_reservation,
 )
+from vantra.store.owners import BorderRequest
 
 
 class StartSchedule:
@@ -32,6 +33,15 @@ class StartSchedule:
     def __init__(self) -> None:
         self._start_times: dict[str, float] = {}  # By partition id.
         self._last_start = "", -math.inf, 0.0  # Its partition id, its time and its interval.
+        self._slot_index, self._slot_count, self._origin = 0, 1, -math.inf
+
+    def set_slot(self, index: int, count: int, now: float) -> None:
+        """Take every `count`-th start from the `index`-th on, because other processes schedule the rest."""
+        self._slot_index, self._slot_count, self._origin = index, count, now
+
+    def set_window_start(self, time: float) -> None:
+        """Count the slots from `time`, at which a blackout ends."""
+        self._origin = max(self._origin, time)
 
     def schedule_start(self, partition_id: str, earliest_time: float, interval_seconds: float) -> float:
         """Return when an idle partition may plan, and keep the next one waiting for `interval_seconds`.
@@ -41,7 +51,11 @@ class StartSchedule:
         if partition_id not in self._start_times:
             last_id, last_time, last_seconds = self._last_start
             # A partition that could not use its interval does not wait for the end of it.
-            time = max(earliest_time, last_time + last_seconds * (last_id != partition_id))
+            time = max(
+                earliest_time,
+                last_time + self._slot_count * last_seconds * (last_id != partition_id),
+                self._origin + self._slot_index * interval_seconds if self._slot_index else -math.inf,
+            )
             self._start_times[partition_id], self._last_start = time, (partition_id, time, interval_seconds)
         return self._start_times[partition_id]
 
@@ -49,14 +63,44 @@ class StartSchedule:
         self._start_times.pop(partition_id, None)
 
 
-class LeaderReservations(Reservations):
-    """Serves one step of the driver."""
+class SharedReservations(Reservations):
+    """Has the rounds of all processes, and the requests of other owners' partitions beside its own."""
 
     def __init__(self, run_blocking: RunBlocking, starts: StartSchedule) -> None:
         super().__init__()
         self._run_blocking = run_blocking
         self._has_changed = asyncio.Event()
+        self._local_ids: frozenset[str] = frozenset()
+        self._remote_requests: Mapping[str, BorderRequest] = {}
         self.starts = starts
+
+    def set_partitions(self, partition_ids: Collection[str]) -> None:
+        """Set the unfinished partitions of this process."""
+        if self._local_ids != (local_ids := frozenset(partition_ids)):
+            for partition_id in self._local_ids - local_ids:
+                self.withdraw_request(partition_id)
+            self._local_ids = local_ids
+            self._apply_requests()
+
+    def set_remote_requests(self, requests: Mapping[str, BorderRequest], unreported_count: int) -> None:
+        """`unreported_count` more partitions get their shares of the fleet-wide limits."""
+        unreported = {f"\0{index}": BorderRequest(None, (), 0) for index in range(unreported_count)}
+        if self._remote_requests != (requests := {**requests, **unreported}):
+            self._remote_requests = requests
+            self._apply_requests()
+            self._notify_waiters()
+
+    def list_requests(self) -> dict[str, BorderRequest]:
+        """A loop is free only with all of its resources, so its own lock is left out."""
+        states = ((x, self._partitions[x]) for x in sorted(self._local_ids))
+        return {
+            partition_id: BorderRequest(
+                state.ticket,
+                tuple(sorted(x for x in state.needed_locks if not x.startswith("loop:"))),
+                state.incomplete_round_count,
+            )
+            for partition_id, state in states
+        }
 
     async def reserve_rounds(
         self, active_rounds: Iterable[ActiveRound], finished_ids: Collection[int]
@@ -72,8 +116,7 @@ class LeaderReservations(Reservations):
 
     def release_reservation(self, owner: Owner) -> None:
         super().release_reservation(owner)
-        self._has_changed.set()
-        self._has_changed = asyncio.Event()
+        self._notify_waiters()
 
     async def wait_for_release(self) -> None:
         await self._has_changed.wait()
@@ -82,6 +125,18 @@ class LeaderReservations(Reservations):
         self.starts.clear_start(partition_id)
         return super().claim_locks(partition_id, topology, request)
 
+    def _apply_requests(self) -> None:
+        super().set_partitions(self._local_ids.union(self._remote_requests))
+        for partition_id, request in self._remote_requests.items():
+            if partition_id not in self._local_ids:
+                self._set_needed_locks(partition_id, frozenset(request.needed_locks))
+                state = self._partitions[partition_id]
+                state.ticket, state.incomplete_round_count = request.ticket, request.incomplete_round_count
+
+    def _notify_waiters(self) -> None:
+        self._has_changed.set()
+        self._has_changed = asyncio.Event()
+
 
 class ComponentClaim:
     """What one component may use for its next round. `fleet_topology` is that of the whole fleet."""
@@ -89,7 +144,7 @@ class ComponentClaim:
     def __init__(
         self,
         component: Component,
-        reservations: LeaderReservations,
+        reservations: SharedReservations,
         fleet_topology: Topology,
         request: LockRequest,
     ) -> None:

@@ -5,9 +5,9 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field
 
 from vantra.coordinator.sweeps.component_timing import ComponentTiming
-from vantra.coordinator.sweeps.progress import ComponentProgress
 from vantra.coordinator.tasks import RunBlocking
 from vantra.detection.receiver import summarize_channels
+from vantra.planning.sweeps.component_progress import ComponentProgress
 from vantra.planning.sweeps.deadline import count_active_seconds
 from vantra.planning.sweeps.effort import ComponentEffort
 from vantra.planning.sweeps.forecast import (

@@ -2,28 +2,26 @@
 
 import asyncio
 from collections import Counter, defaultdict
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
+from contextlib import ExitStack, contextmanager
 
 from vantra.coordinator.fleet_registry import FleetVersion
 from vantra.coordinator.round_feed import ActiveRound
-from vantra.coordinator.sweeps.assignment import AssignmentCache
+from vantra.coordinator.sweeps.absences import LoopAbsences
+from vantra.coordinator.sweeps.assignment import PartitionScope
 from vantra.coordinator.sweeps.component import Component
 from vantra.coordinator.sweeps.component_runner import ComponentRunner
-from vantra.coordinator.sweeps.context import ClusterState, SweepContext
-from vantra.coordinator.sweeps.progress import ProgressPublisher
+from vantra.coordinator.sweeps.context import ClusterState
+from vantra.coordinator.sweeps.runner_factory import RunnerFactory
 from vantra.coordinator.sweeps.work import PairWork
 from vantra.coordinator.tasks import limit_calls, wait_for_event
 from vantra.planning.sweeps.ledger import RoundUsage
 from vantra.planning.sweeps.partitions import Partition, split_partitions
-from vantra.planning.sweeps.reservations import Reservations
-from vantra.protocol.sweeps import Sweep
 
 # Fleet versions that no runner waits for take at most about this fraction of the time to split.
 MAX_SPLIT_FRACTION = 0.1
 # A second thread runs while the first is in a compiled kernel. Eight delay a heartbeat by seconds.
 PLANNING_THREAD_COUNT = 2
-
-Finisher = tuple[ActiveRound, asyncio.Task[RoundUsage]]
 
 
 def _share_receivers(first: Partition, second: Partition) -> bool:
@@ -35,10 +33,10 @@ class ComponentGroup:
 
     def __init__(self, cluster: ClusterState) -> None:
         self._cluster = cluster
-        self._assignments = AssignmentCache(cluster)
         self._fleet: FleetVersion | None = None
         self._assignment: Mapping[str, int] = {}
-        self._parts: dict[str, Partition] = {}  # Of `_fleet` and `_assignment`, by component id.
+        self._numbers: frozenset[int] | None = None
+        self._parts: dict[str, Partition] = {}  # Of the three above, by component id.
         self._components: dict[str, Component] = {}
         self._ids_by_resource: dict[str, list[str]] = {}  # Of the components whose topologies have it.
         self._runners: dict[str, ComponentRunner] = {}  # Those that are running.
@@ -51,43 +49,65 @@ class ComponentGroup:
     def list_fleet_versions(self) -> list[int]:
         return [runner.fleet.version for runner in self._runners.values()]
 
-    def notify_loop(self, loop_id: str) -> None:
-        if self._fleet and (loop := self._fleet.topology.loops.get(loop_id)):
-            for component in filter(
-                None, map(self._components.get, self._ids_by_resource[loop.resources[0]])
+    @contextmanager
+    def follow_conditions(self, absences: LoopAbsences) -> Iterator[None]:
+        """Tell `absences` and the stalled components of changes in presence, quarantines and stops."""
+        cluster = self._cluster
+        with ExitStack() as cleanup:
+            for source, listener in (
+                (cluster.presence, absences.record_presence),
+                (cluster.presence, self._notify_loop),
+                (cluster.quarantines, self._notify_loop),
             ):
-                component.has_new_conditions.set()
+                source.add_listener(listener)
+                cleanup.callback(source.remove_listener, listener)
+            cluster.stops.add_listener(self._notify_components)
+            cleanup.callback(cluster.stops.remove_listener, self._notify_components)
+            yield
 
-    def notify_components(self) -> None:
+    def notify_reopened_receiver(self, loop_id: str) -> None:
+        """A finished or stalled component then measures its pairs."""
+        self._unchecked_ids.update(self._list_component_ids(loop_id))
+        self._has_changed.set()
+        self._notify_loop(loop_id)
+
+    def _list_component_ids(self, loop_id: str) -> list[str]:
+        loop = self._fleet and self._fleet.topology.loops.get(loop_id)
+        return self._ids_by_resource.get(loop.resources[0], []) if loop else []
+
+    def _notify_loop(self, loop_id: str) -> None:
+        for component in filter(None, map(self._components.get, self._list_component_ids(loop_id))):
+            component.has_new_conditions.set()
+
+    def _notify_components(self) -> None:
         for component in self._components.values():
             component.has_new_conditions.set()
 
-    def check_components(self) -> None:
-        """Call after pairs were opened, so that finished and stalled components measure them."""
-        self._unchecked_ids.update(self._parts)
-        self._has_changed.set()
-        self.notify_components()
-
     async def run_components(
         self,
-        context: SweepContext,
-        work: PairWork,
-        publisher: ProgressPublisher,
-        reservations: Reservations,
-        create_runner: Callable[[Component, FleetVersion], Awaitable[ComponentRunner]],
-        finishers: Sequence[Finisher],
+        factory: RunnerFactory,
+        scope: PartitionScope,
+        active_rounds: Sequence[ActiveRound],
+        finish_round: Callable[[ActiveRound], Awaitable[RoundUsage]],
+        report_finished: Callable[[bool], None] | None = None,
     ) -> None:
-        """Return once no component has an open pair. A runner first waits for its rounds in `finishers`."""
-        has_changed, unchecked_ids, is_first = self._has_changed, self._unchecked_ids, True
-        finishers_by_id: dict[str, list[Finisher]] = {}
+        """Return once no component has an open pair, or report that to `report_finished` and continue.
 
-        async def run_runner(runner: ComponentRunner, own_finishers: list[Finisher]) -> None:
-            if own_finishers:
+        A runner first waits for its part of `active_rounds`, which an earlier step has saved.
+        """
+        context, work, publisher = factory.context, factory.work, factory.publisher
+        reservations = factory.rounds.reservations
+        has_changed, unchecked_ids, is_first = self._has_changed, self._unchecked_ids, True
+        has_run = False  # A runner, since the last couplings were shared.
+        rounds_by_id: dict[str, list[ActiveRound]] = {}
+
+        async def run_runner(runner: ComponentRunner, own_rounds: list[ActiveRound]) -> None:
+            if own_rounds:
                 await runner.restore_progress()
-                for active_round, task in own_finishers:
-                    await runner.count_round(active_round, await task)
+                for active_round in own_rounds:
+                    await runner.count_round(active_round, await finish_round(active_round))
                 await runner.wait_for_changes()
-            if not own_finishers or runner.fleet is context.fleet:
+            if not own_rounds or runner.fleet is context.fleet:
                 await runner.run()
             component = self._runners.pop(runner.component.id).component
             if runner.fleet is not context.fleet or work.select_open_demands(component.receiver_topology):
@@ -101,10 +121,10 @@ class ComponentGroup:
                 while True:
                     has_changed.clear()
                     self._has_idle_component.clear()
-                    if await self._load_fleet(context, fleet := context.fleet, publisher.sweep) or is_first:
+                    if await self._load_fleet(scope, fleet := context.fleet, is_first):
                         unchecked_ids.update(self._parts)
                     if is_first:
-                        finishers_by_id = self._group_finishers(finishers)
+                        rounds_by_id = self._group_rounds(fleet, active_rounds)
                     unchecked_ids.intersection_update(self._parts)
                     outdated = [
                         x.component.partition for x in self._runners.values() if not self._update_runner(x)
@@ -116,9 +136,11 @@ class ComponentGroup:
                             continue
                         unchecked_ids.remove(component_id)
                         if is_first or work.select_open_demands(part.receiver_topology):
-                            runner = await create_runner(await self._load_component(component_id), fleet)
-                            self._runners[component_id] = runner
-                            group.create_task(run_runner(runner, finishers_by_id.pop(component_id, [])))
+                            runner = await factory.create_runner(
+                                await self._load_component(component_id), fleet
+                            )
+                            self._runners[component_id], has_run = runner, True
+                            group.create_task(run_runner(runner, rounds_by_id.pop(component_id, [])))
                         elif progress := publisher.components.get(component_id):
                             progress.clear_forecast()
                     reservations.set_partitions(self._runners.keys() | unchecked_ids)
@@ -127,27 +149,38 @@ class ComponentGroup:
                     ):
                         del publisher.components[component_id]
                     is_first = False
+                    if report_finished and self._runners:
+                        report_finished(False)
                     if self._runners or unchecked_ids or fleet is not context.fleet:
                         await has_changed.wait()
                         if self._runners and self._split_seconds:
                             seconds = self._split_seconds / MAX_SPLIT_FRACTION
                             await wait_for_event(self._has_idle_component, seconds)
-                    elif reopened_ids := await self._share_lag_policies(work):
+                    elif reopened_ids := await self._share_lag_policies(work) if has_run else ():
                         unchecked_ids.update(reopened_ids)
+                    elif report_finished:
+                        report_finished(True)
+                        has_run = False
+                        await has_changed.wait()
+                        await asyncio.sleep(self._split_seconds / MAX_SPLIT_FRACTION)
                     else:
                         return
         finally:
             context.remove_listener(has_changed.set)
             self._runners = {}
+            reservations.set_partitions(())
 
-    def _group_finishers(self, finishers: Sequence[Finisher]) -> dict[str, list[Finisher]]:
+    def _group_rounds(
+        self, fleet: FleetVersion, active_rounds: Sequence[ActiveRound]
+    ) -> dict[str, list[ActiveRound]]:
         """A round belongs to the component with most of its holds. Its reservation keeps the others off."""
         homes = {x: name for name, part in self._parts.items() for x in part.receiver_topology.loops}
         groups = defaultdict(list)
-        for finisher in finishers:
-            counts = Counter(homes[x] for x in finisher[0].index.holds if x in homes)
+        for active_round in active_rounds:
+            # The empty id stands for the components of other owners.
+            counts = Counter(homes.get(x, "") for x in active_round.index.holds if x in fleet.topology.loops)
             for component_id, _ in counts.most_common(1):
-                groups[component_id].append(finisher)
+                groups[component_id].append(active_round)
         return groups
 
     async def _share_lag_policies(self, work: PairWork) -> list[str]:
@@ -157,16 +190,20 @@ class ComponentGroup:
             await work.update_lag_policies(topology, is_final=False)
         return [x for x, topology in topologies.items() if work.select_open_demands(topology)]
 
-    async def _load_fleet(self, context: SweepContext, fleet: FleetVersion, sweep: Sweep) -> bool:
-        """Return whether `fleet` or its assignment is new."""
-        assignment = await self._assignments.load_assignment(context, fleet.topology, sweep)
-        if self._fleet is fleet and self._assignment == assignment:
-            return False
+    async def _load_fleet(self, scope: PartitionScope, fleet: FleetVersion, is_first: bool) -> bool:
+        """Return whether the partitions may be new."""
+        assignment = await scope.load_assignment(fleet.topology)
+        if (self._fleet, self._assignment, self._numbers) == (fleet, assignment, scope.numbers):
+            await scope.load_demands(self._parts.values() if is_first else ())
+            return is_first
         get_time = asyncio.get_running_loop().time
         started_at = get_time()
-        parts = await self._cluster.run_blocking(split_partitions, fleet.topology, assignment, self._parts)
+        parts = await self._cluster.run_blocking(
+            split_partitions, fleet.topology, assignment, self._parts, scope.numbers
+        )
         self._split_seconds = get_time() - started_at
-        self._fleet, self._assignment, self._parts = fleet, assignment, parts
+        await scope.load_demands([y for x, y in parts.items() if is_first or y is not self._parts.get(x)])
+        self._fleet, self._assignment, self._numbers, self._parts = fleet, assignment, scope.numbers, parts
         for component in self._components.values():
             if component.partition is not parts.get(component.id):
                 component.has_new_conditions.set()

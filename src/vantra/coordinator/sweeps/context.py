@@ -1,4 +1,4 @@
-"""What the parts of the leader's sweep driver share."""
+"""What the parts of the leader's sweep driver, and those of an owner, share."""
 
 import asyncio
 from collections.abc import Coroutine, Mapping
@@ -21,6 +21,7 @@ from vantra.coordinator.sweeps.policy_updates import PolicyUpdates
 from vantra.coordinator.sweeps.receiver_changes import ReceiverChanges
 from vantra.coordinator.sweeps.work import SenderWork
 from vantra.coordinator.tasks import Observable, RunBlocking
+from vantra.coordinator.timing import CoordinatorTiming
 from vantra.planning.sweep_calendar import SweepCalendar
 from vantra.store.history import HistoryRepository
 from vantra.store.interface import Compare, Store
@@ -50,6 +51,9 @@ class ClusterState(Protocol):
     stops: Stops
     store: Store
     sweeps: SweepService
+    timing: CoordinatorTiming
+
+    async def wait_until_ready(self) -> None: ...
 
     def create_diagnosis_work(
         self, amplitudes: Mapping[str, ReducedAmplitude], fence: Compare
@@ -65,12 +69,16 @@ class SweepContext(Observable[[]]):
         super().__init__()
         self.control = control
         self.fleet = fleet  # The version whose pairs the receivers' states hold. It advances during the step.
-        self.compares = compares  # True while this node leads, and `control` is current.
+        self.compares = compares  # The fence of this process, the guard of `control`, and perhaps more.
         self.unix_offset = unix_offset
         sweep = control.active_sweep
         self.calendar = SweepCalendar(control.policy, unix_offset, sweep.measurement_hours if sweep else ())
         self.excluded_loops = frozenset(control.policy.excluded_loops)
         self._has_new_fleet = asyncio.Event()
+
+    @property
+    def control_revision(self) -> int:
+        return self.compares[1].revision
 
     def set_fleet(self, fleet: FleetVersion) -> None:
         if fleet is not self.fleet:

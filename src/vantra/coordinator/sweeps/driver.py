@@ -4,12 +4,13 @@ Each step reads the stored state and acts on it until that state changes or a wr
 needs is in the store, so a store error, an operator's command and a failover are handled in the same way:
 by starting the next step. Saved rounds continue in the meantime. A fleet change ends no step: it is activated
 and reconciled beside the rounds. Nor does the return of a loop during a full sweep.
+
+The leader plans a small fleet and a diagnosis by itself. It delegates the partitions of a large fleet.
 """
 
 import asyncio
 import logging
 import random
-from contextlib import aclosing, suppress
 
 from msgspec.structs import replace
 
@@ -17,14 +18,15 @@ from vantra.coordinator.fleet_registry import FleetVersion
 from vantra.coordinator.membership.election import Leadership
 from vantra.coordinator.round_feed import ActiveRound
 from vantra.coordinator.sweeps.absences import LoopAbsences
+from vantra.coordinator.sweeps.assignment import AssignmentCache, FleetScope, is_large_fleet
 from vantra.coordinator.sweeps.component import Component
 from vantra.coordinator.sweeps.component_group import ComponentGroup
-from vantra.coordinator.sweeps.component_runner import ComponentRunner
 from vantra.coordinator.sweeps.context import (
     ClusterState,
     SweepContext,
     run_until_first_returns,
 )
+from vantra.coordinator.sweeps.delegation import OwnerDelegation, dismiss_owners
 from vantra.coordinator.sweeps.exoneration import reopen_exonerated_pairs
 from vantra.coordinator.sweeps.fleet_change import FleetActivator
 from vantra.coordinator.sweeps.lost_pairs import LostPairs
@@ -39,25 +41,24 @@ from vantra.coordinator.sweeps.operations import (
 from vantra.coordinator.sweeps.progress import ProgressPublisher
 from vantra.coordinator.sweeps.receivers import SweepReceivers
 from vantra.coordinator.sweeps.reconciliation import FleetReconciler
-from vantra.coordinator.sweeps.rounds import SweepRounds, compute_report_timeout
+from vantra.coordinator.sweeps.rounds import SweepRounds
+from vantra.coordinator.sweeps.runner_factory import RunnerFactory
+from vantra.coordinator.sweeps.steps import repeat_steps, wait_for_change
 from vantra.coordinator.sweeps.work import PairWork
 from vantra.coordinator.tasks import supervise_job
 from vantra.fleet.topology import Topology
-from vantra.planning.sweeps.effort import ComponentEffort
 from vantra.planning.sweeps.ledger import SweepLedger, compute_takeover_seconds
-from vantra.planning.sweeps.rules import SweepRules, select_valid_limits
+from vantra.planning.sweeps.rules import SweepRules
 from vantra.planning.sweeps.scope import count_pairs, expand_scope, list_neighborhood
 from vantra.protocol.sweeps import SCHEDULE_ACTOR, Sweep, SweepCost, SweepProgress, SweepState
 from vantra.protocol.verdicts import DAY_SECONDS, UndecidedReason
 from vantra.store.history import HistoryRecord, build_history_put
-from vantra.store.interface import Compare, StoreError
-from vantra.store.mirror import RETRY_SECONDS, follow_prefix
+from vantra.store.interface import Compare
 from vantra.store.sweeps import CostRecord, SweepControl, require_commit
 
 logger = logging.getLogger(__name__)
 
-FAILURE_RETRY_SECONDS = 5.0  # Event-loop time.
-CLOCK_CHECK_SECONDS = 60.0
+CLOCK_CHECK_SECONDS = 60.0  # Event-loop time.
 MAX_CALENDAR_ERROR_SECONDS = 2
 
 
@@ -66,67 +67,50 @@ class SweepDriver:
         self._cluster = cluster
         self._rng = rng
         self._components = ComponentGroup(cluster)
+        self._assignments = AssignmentCache(cluster)
 
     async def run(self, leadership: Leadership) -> None:
         self._fence = leadership.fence
         self._rounds = SweepRounds(self._cluster, self._fence)
-        self._receivers = SweepReceivers(self._cluster, self._fence, self._rounds.false_alarms)
+        self._receivers = SweepReceivers(self._cluster, self._fence, self._rounds.false_alarms, {})
         self._diagnosis = self._cluster.create_diagnosis_work(self._rounds.amplitudes.values, self._fence)
         self._activator = FleetActivator(self._cluster, self._rounds, self._fence)
         self._reconciler = FleetReconciler(
             self._cluster, self._receivers, self._rounds, self._fence, self._components.list_fleet_versions
         )
-        self._absences = LoopAbsences(self._cluster, self._receivers)
+        self._absences = LoopAbsences(self._cluster)
         self._lost_pairs = LostPairs(self._cluster, self._receivers)
-        self._cluster.presence.add_listener(self._absences.record_presence)
-        self._cluster.presence.add_listener(self._components.notify_loop)
-        self._cluster.quarantines.add_listener(self._components.notify_loop)
-        self._cluster.stops.add_listener(self._notify_components)
+        self._receivers.add_listener(self._components.notify_reopened_receiver)
+        self._cluster.stops.add_listener(self._notify_publisher)
         try:
-            await run_until_first_returns(
-                self._receivers.run(),
-                self._rounds.reports.run(),
-                self._rounds.amplitudes.run(),
-                supervise_job(self._activator.run),
-                self._run_steps(),
-            )
+            with self._components.follow_conditions(self._absences):
+                await run_until_first_returns(
+                    self._receivers.run(),
+                    self._rounds.reports.run(),
+                    self._rounds.amplitudes.run(),
+                    supervise_job(self._activator.run),
+                    repeat_steps(self._run_step),
+                )
         finally:
-            self._cluster.presence.remove_listener(self._absences.record_presence)
-            self._cluster.presence.remove_listener(self._components.notify_loop)
-            self._cluster.quarantines.remove_listener(self._components.notify_loop)
-            self._cluster.stops.remove_listener(self._notify_components)
-
-    async def _run_steps(self) -> None:
-        task = asyncio.current_task()
-        # A task group that is cancelled while a child fails raises only the child's error.
-        while task and not task.cancelling():
-            try:
-                await asyncio.create_task(self._run_step())
-            except* StoreError as errors:
-                logger.debug("Repeating a step of the sweep driver after %r", errors)
-                if not task.cancelling():
-                    await asyncio.sleep(RETRY_SECONDS)
-            except* Exception:
-                # A crash would repeat on every next leader, and take emergency stops and reads down with it.
-                logger.exception("A step of the sweep driver failed unexpectedly")
-                if not task.cancelling():
-                    await asyncio.sleep(FAILURE_RETRY_SECONDS)
+            self._cluster.stops.remove_listener(self._notify_publisher)
 
     async def _run_step(self) -> None:
         cluster = self._cluster
         await self._rounds.amplitudes.wait_until_loaded()
-        await self._rounds.claim_rounds()
         control, control_guard = await cluster.sweeps.repository.load_control()
+        await self._rounds.claim_rounds([self._fence])  # No round of an earlier control record follows.
         head, _ = await cluster.fleets.repository.load_head()
         self._receivers.fleet = fleet = await cluster.fleets.load_version(head.reconciled_version)
         context = SweepContext(
             control, fleet, [self._fence, control_guard], cluster.service_clock.get_unix_offset()
         )
-        await self._cancel_disallowed_rounds(context)
+        for active_round in self._rounds.list_sweep_rounds():
+            await self._rounds.cancel_if_disallowed(context, active_round)
+        self._absences.has_other_writers = False
         await self._absences.load_records()
         if head.reconciled_version != head.version:
             await run_until_first_returns(
-                self._wait_for_change(control_guard), self._reconciler.reconcile_receivers(context)
+                wait_for_change(self._cluster, control_guard), self._reconciler.reconcile_receivers(context)
             )
             # A new control record may have interrupted the reconciliation.
             require_commit(await cluster.store.commit(context.compares, []))
@@ -142,32 +126,26 @@ class SweepDriver:
             and (control.pending_scope or not control.is_opened)
         ):
             await run_until_first_returns(
-                self._wait_for_change(control_guard), self._open_pairs(context, sweep)
+                wait_for_change(self._cluster, control_guard), self._open_pairs(context, sweep)
             )
         elif sweep and _is_running_full_sweep(sweep):
             await run_until_first_returns(
-                self._wait_for_change(control_guard),
+                wait_for_change(self._cluster, control_guard),
                 self._wait_for_clock_step(context),
                 self._run_sweep(context, sweep),
             )
         elif returned_loops := self._absences.list_returned_loops(context):
             await run_until_first_returns(
-                self._wait_for_change(control_guard),
-                self._absences.measure_returned_loops(context, returned_loops),
+                wait_for_change(self._cluster, control_guard),
+                self._absences.measure_returned_loops(context, self._receivers, returned_loops),
             )
         else:
             await run_until_first_returns(
-                self._wait_for_change(control_guard),
+                wait_for_change(self._cluster, control_guard),
                 self._wait_for_clock_step(context),
                 self._absences.wait_for_return(context),
                 self._run_sweep(context, sweep) if sweep else self._start_scheduled_sweep(context),
             )
-
-    async def _wait_for_change(self, guard: Compare) -> None:
-        async with aclosing(follow_prefix(self._cluster.store, guard.key)) as updates:
-            async for update in updates:
-                if any(change.revision > guard.revision for change in update.changes):
-                    return
 
     async def _wait_for_clock_step(self, context: SweepContext) -> None:
         """Schedules and blackouts follow the wall clock, because service time cannot be corrected."""
@@ -179,21 +157,6 @@ class SweepDriver:
         logger.warning(
             "The wall clock has moved: unix_offset=%d, was %d", clock.get_unix_offset(), context.unix_offset
         )
-
-    async def _cancel_disallowed_rounds(self, context: SweepContext) -> None:
-        feed, sweep, now = (
-            self._cluster.rounds,
-            context.control.active_sweep,
-            self._cluster.service_clock.get_time(),
-        )
-        for active_round in list(feed.rounds.values()):
-            plan = active_round.index.plan
-            if (
-                not (sweep and sweep.state is SweepState.RUNNING and sweep.id == plan.sweep_id)
-                or not context.excluded_loops.isdisjoint(active_round.index.holds)
-                or (now < plan.end and context.calendar.has_blackout(max(now, plan.start), plan.end))
-            ):
-                await self._rounds.cancel_round(active_round)
 
     async def _open_pairs(self, context: SweepContext, sweep: Sweep) -> None:
         control, topology = context.control, context.fleet.topology
@@ -252,15 +215,11 @@ class SweepDriver:
             self._reconciler.follow_fleet(context),
             publisher.run(),
             *([self._wait_for_changed_case(context, initial_fleet)] if sweep.diagnosis else []),
-            *(
-                [self._absences.follow_returns(context, self._components.check_components)]
-                if follows_returns
-                else []
-            ),
+            *([self._absences.follow_returns(context, self._receivers)] if follows_returns else []),
         )
         await self._reconciler.reconcile_receivers(context)
         if follows_returns:
-            await self._absences.resume_returned_loops(context)
+            await self._absences.resume_returned_loops(context, self._receivers)
         if follows_returns or context.fleet is not initial_fleet:
             is_open = sweep.state is SweepState.RUNNING and work.select_open_demands(context.fleet.topology)
             if sweep.diagnosis or is_open:
@@ -318,58 +277,51 @@ class SweepDriver:
     ) -> None:
         """Return when no round is left and, unless the sweep is cancelled, no open pair."""
         cluster, sweep, ledger = self._cluster, publisher.sweep, self._rounds.ledger
-        limits = await cluster.sweeps.repository.load_limits() if sweep.has_plan else None
-
-        async def wait_for_changes() -> None:
-            await self._activator.wait_for_activation()
-            # A slow reconciliation gets a part of the rest. A save cancels what its version forbids.
-            speed = cluster.service_clock.speed
-            with suppress(TimeoutError):
-                async with asyncio.timeout(
-                    compute_report_timeout(context.fleet.topology.settings, speed) / speed / 2
-                ):
-                    await context.wait_for_fleet(cluster.fleets.version)
-
-        async def create_runner(component: Component, fleet: FleetVersion) -> ComponentRunner:
-            topology = component.topology
-            valid_limits = limits and await cluster.run_blocking(select_valid_limits, topology, limits)
-            return ComponentRunner(
-                self._bind_diagnosis(component) if sweep.diagnosis else component,
-                fleet,
-                cluster,
-                context,
-                SweepRules(context.control.policy, ledger, valid_limits),
-                self._get_work(sweep),
-                self._rounds,
-                self._absences,
-                publisher,
-                self._rng,
-                publisher.efforts.get(component.id, ComponentEffort(0)),
-                wait_for_changes,
-                self._components.run_planning,
-            )
-
         rules = SweepRules(context.control.policy, ledger)
         for active_round in active_rounds:
             if await cluster.run_blocking(rules.exceeds_budget, active_round.index.plan):
                 await self._rounds.cancel_round(active_round)
-        async with asyncio.TaskGroup() as group:
-            finishers = [(x, group.create_task(self._rounds.finish_round(x))) for x in active_rounds]
-            if sweep.state is SweepState.RUNNING:
-                await wait_for_changes()
-                await self._components.run_components(
-                    context,
-                    self._get_work(sweep),
-                    publisher,
-                    self._rounds.reservations,
-                    create_runner,
-                    finishers,
-                )
+        is_running = sweep.state is SweepState.RUNNING
+        if (
+            is_running
+            and not sweep.diagnosis
+            and is_large_fleet(context.fleet.topology, context.control.policy)
+        ):
+            self._absences.has_other_writers = True
+            await OwnerDelegation(
+                cluster, context, self._rounds, self._receivers, publisher, self._assignments
+            ).run()
+            await self._absences.load_records()
+        else:
+            await dismiss_owners(cluster, context)
+            async with asyncio.TaskGroup() as group:
+                tasks = {x: group.create_task(self._rounds.finish_round(x)) for x in active_rounds}
+                if is_running:
+                    factory = await self._create_factory(context, publisher)
+                    await factory.wait_for_changes()
+                    scope = FleetScope(self._assignments, context, sweep)
+                    await self._components.run_components(factory, scope, active_rounds, tasks.__getitem__)
         if sweep.state is SweepState.RUNNING:
             await cluster.service_clock.sleep_until(_find_release_time(context.fleet.topology, ledger))
         elif sweep.state is SweepState.PAUSED:
             self._get_work(sweep).has_progress.set()
             await asyncio.Event().wait()
+
+    async def _create_factory(self, context: SweepContext, publisher: ProgressPublisher) -> RunnerFactory:
+        sweep = publisher.sweep
+        return RunnerFactory(
+            self._cluster,
+            context,
+            self._get_work(sweep),
+            self._rounds,
+            self._absences,
+            publisher,
+            self._rng,
+            await self._cluster.sweeps.repository.load_limits() if sweep.has_plan else None,
+            self._components.run_planning,
+            self._activator.wait_for_activation,
+            self._bind_diagnosis if sweep.diagnosis else None,
+        )
 
     def _bind_diagnosis(self, component: Component) -> Component:
         return component.replace_planner(self._diagnosis.create_planner(component.topology))
@@ -415,10 +367,9 @@ class SweepDriver:
         require_commit(await cluster.sweeps.repository.save_control(control, context.compares, None, [put]))
         logger.info("Sweep %d is %s: %r", sweep.id, sweep.state, sweep.progress)
 
-    def _notify_components(self) -> None:
+    def _notify_publisher(self) -> None:
         self._receivers.has_progress.set()
         self._diagnosis.has_progress.set()
-        self._components.notify_components()
 
 
 def _is_running_full_sweep(sweep: Sweep) -> bool:

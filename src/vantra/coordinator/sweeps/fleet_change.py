@@ -69,7 +69,6 @@ class FleetActivator:
         self._fence = fence
         self._waits: _Waits = {}  # Of the last examination.
         self._reasons: set[PendingReason] = set()  # Those in `_waits`.
-        self._has_claimed_rounds = False
         self._is_due = asyncio.Event()
         self._started_count = self._finished_count = 0  # Examinations.
         self._has_finished = asyncio.Condition()
@@ -99,7 +98,9 @@ class FleetActivator:
             )
 
     def _notice_round(self, active_round: ActiveRound) -> None:
-        if PendingReason.ROUND in self._reasons and active_round.is_closed.is_set():
+        is_closed = active_round.is_closed.is_set()
+        # An owner may have saved a new round just before a restriction became pending.
+        if PendingReason.ROUND in self._reasons if is_closed else self._reasons - {PendingReason.ROUND}:
             self._is_due.set()
 
     def _notice_lease(self, sender: str) -> None:
@@ -121,7 +122,6 @@ class FleetActivator:
                 await self._examine_queue()
             except StoreError as error:
                 logger.debug("Examining the fleet's changes again after %r", error)
-                self._has_claimed_rounds = False
                 self._is_due.set()
                 await asyncio.sleep(RETRY_SECONDS)
                 continue
@@ -134,23 +134,19 @@ class FleetActivator:
         async with rounds.write_lock:
             queue = await cluster.fleets.queue.load_queue(MAX_REQUEST_COUNT)
             if not queue.requests and queue.pending.is_empty:
-                rounds.restrictions, self._waits, self._reasons = FleetPatch(), {}, set()
+                self._waits, self._reasons = {}, set()
                 return
-            if not self._has_claimed_rounds:
-                await rounds.claim_counter()
-                self._has_claimed_rounds = True
+            counter = await rounds.load_counter()
             current = await cluster.fleets.resolve_head(queue.head, queue.head_guard)
             review = await cluster.run_blocking(review_patch, current.topology, queue.merge_patches())
-            rounds.restrictions = review.restrictions
             for active_round in list(cluster.rounds.rounds.values()):
                 await rounds.restrict_round(active_round, review.restrictions)
             waits = await self._list_waits(current.topology, review)
             ready, pending = split_patch(current.topology, review.patch, waits.keys())
             # No round may have been saved since the feed was read.
-            compares = [self._fence, rounds.counter_guard]
+            compares = [self._fence, counter.guard]
             await self._activate_patch(queue, current, ready, pending.is_empty, compares)
             await self._fence_guardrails(merge_patches([ready, *queue.requests.values()]))
-            rounds.restrictions = split_patch(current.topology, review.restrictions, waits.keys())[1]
             version = max([queue.status.examined_version, *queue.requests])
             status = QueueStatus(version, self._summarize_waits(waits, queue.status.changes))
             if queue.requests or (pending, status) != (queue.pending, queue.status):

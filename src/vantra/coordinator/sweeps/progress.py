@@ -2,43 +2,23 @@
 
 import asyncio
 import math
-from collections import Counter
 from collections.abc import Iterable
-from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
 from vantra.coordinator.sweeps.context import ClusterState, SweepContext
 from vantra.coordinator.sweeps.work import PairWork
+from vantra.planning.sweeps.component_progress import MAX_LISTED_COUNT, ComponentProgress, merge_progress
 from vantra.planning.sweeps.deadline import add_active_seconds, count_active_seconds
 from vantra.planning.sweeps.effort import ComponentEffort
 from vantra.planning.sweeps.forecast import Forecast
 from vantra.planning.sweeps.ledger import SweepLedger
 from vantra.planning.sweeps.overrun import select_largest_overrun
-from vantra.protocol.sweeps import BlockingLoop, DeadlineWarning, Sweep, SweepCost, SweepProgress, SweepState
-from vantra.protocol.verdicts import UndecidedReason
+from vantra.protocol.sweeps import Sweep, SweepCost, SweepProgress, SweepState
 from vantra.store.interface import StoreError
 from vantra.store.sweeps import require_commit
 
 PROGRESS_INTERVAL_SECONDS = 1.0  # Event-loop time.
-MAX_LISTED_COUNT = 20
-# Other commands list these loops too, so they come last.
-_ROUTINE_REASONS = {UndecidedReason.LOOP_OFFLINE: 1, UndecidedReason.LOOP_EXCLUDED: 2}
-
-
-@dataclass
-class ComponentProgress:
-    waiting_for: Counter[UndecidedReason] = field(default_factory=Counter)
-    blocking_loops: list[BlockingLoop] = field(default_factory=list)
-    # Expected: the sweep's active time at the component's end, and the held time until then.
-    end_seconds: float | None = None
-    remaining_held_seconds: float = 0.0
-    deadline_warning: DeadlineWarning | None = None
-    awaited_time: float | None = None
-
-    def clear_forecast(self) -> None:
-        self.end_seconds = self.deadline_warning = self.awaited_time = None
-        self.remaining_held_seconds, self.waiting_for = 0.0, Counter()
 
 
 class ProgressPublisher:
@@ -115,27 +95,27 @@ class ProgressPublisher:
             bool(self._cluster.stops.list_stops()),
             self.sweep.state is SweepState.RUNNING,
         )
-        now, components = self._cluster.service_clock.get_time(), self.components.values()
+        now, merged = self._cluster.service_clock.get_time(), merge_progress(self.components.values())
         self._active_seconds = self.compute_active_seconds()
         self._counted_at = now if is_running and not is_stopped else None
         progress = replace(
             self.summarize_results(),
-            waiting_for=dict(sum((x.waiting_for for x in components if x.waiting_for), Counter())),
+            waiting_for=merged.waiting_for,
             is_stopped=is_stopped,
             stopped_resources=self._list_stopped_resources(),
             counted_at=self._counted_at,
             deadline_at=self._find_deadline(now),
-            awaited_time=min(filter(None, (x.awaited_time for x in components)), default=None),
+            awaited_time=merged.awaited_time,
             # The stored forecast stands until a component has a new one.
             expected_end_at=self.sweep.progress.expected_end_at,
             remaining_held_loop_hours=self.sweep.progress.remaining_held_loop_hours,
         )
-        if end_seconds := [x.end_seconds for x in components if x.end_seconds is not None]:
-            seconds = max(0.0, max(end_seconds) - self._active_seconds)
+        if merged.end_seconds is not None:
+            seconds = max(0.0, merged.end_seconds - self._active_seconds)
             progress = replace(
                 progress,
                 expected_end_at=add_active_seconds(self._context.calendar, now, seconds),
-                remaining_held_loop_hours=sum(x.remaining_held_seconds for x in components) / 3600,
+                remaining_held_loop_hours=merged.remaining_held_seconds / 3600,
             )
         if self._counted_at is None:
             progress = replace(progress, expected_end_at=None)
@@ -155,20 +135,21 @@ class ProgressPublisher:
     def summarize_results(self) -> SweepProgress:
         """Return the part of the progress that a finished sweep keeps."""
         progress, stored = self._count_pairs(), self.sweep.progress
-        loops = [loop for component in self.components.values() for loop in component.blocking_loops]
-        loops.sort(key=lambda x: (_ROUTINE_REASONS.get(x.reason, 0), x.loop))
+        merged = merge_progress(self.components.values())
         if self._not_measured_count:
             undecided_count = progress.undecided_count + progress.open_count - self._not_measured_count
             progress = replace(progress, open_count=0, undecided_count=max(undecided_count, 0))
-        warnings = [x.deadline_warning for x in self.components.values()] or [stored.deadline_warning]
+        warnings = [merged.deadline_warning if self.components else stored.deadline_warning]
         warnings += (x.deadline_warning for x in self.efforts.values())
         return replace(
             progress,
             deadline_warning=select_largest_overrun(warnings),
             overdue_count=min(sum(x.overdue_count for x in self.efforts.values()), progress.undecided_count),
             not_measured_count=self._not_measured_count,
-            blocking_loops=tuple(loops[:MAX_LISTED_COUNT]) if self.components else stored.blocking_loops,
-            blocking_loop_count=len(loops) if self.components else stored.blocking_loop_count,
+            blocking_loops=tuple(merged.blocking_loops) if self.components else stored.blocking_loops,
+            blocking_loop_count=len(merged.blocking_loops) + merged.unlisted_count
+            if self.components
+            else stored.blocking_loop_count,
             active_seconds=self.compute_active_seconds(),
         )
 

@@ -1,8 +1,8 @@
-"""The leader's view of the receivers' demands, and its bulk changes to their states."""
+"""A planning process's view of the receivers' demands, and its bulk changes to their states."""
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from functools import partial
 
 import msgspec
@@ -12,6 +12,7 @@ from vantra.coordinator.sweeps.context import ClusterState
 from vantra.coordinator.sweeps.opening import ReceiverUpdater
 from vantra.coordinator.sweeps.receiver_changes import reconcile_receiver
 from vantra.coordinator.sweeps.reconciled_updates import LayoutTransform, ReconciledUpdater
+from vantra.coordinator.tasks import Observable
 from vantra.detection.receiver import abandon_pairs, apply_lag_policies, open_pairs, resume_pairs
 from vantra.detection.reconfiguration import (
     apply_hold_cap,
@@ -29,13 +30,25 @@ from vantra.store.interface import Compare
 from vantra.store.mirror import Mirror
 from vantra.store.pair_codes import decode_pair_code
 from vantra.store.receivers import DEMAND_PREFIX, decode_demand
+from vantra.store.selected_mirror import SelectedMirror
 from vantra.store.sweeps import require_commit
 
 RECEIVERS_PER_READ = 128
 
 
-class SweepReceivers:
-    def __init__(self, cluster: ClusterState, fence: Compare, false_alarms: FalseAlarmPool) -> None:
+class SweepReceivers(Observable[[str]]):
+    """Listeners get each receiver whose count of open pairs has grown."""
+
+    def __init__(
+        self,
+        cluster: ClusterState,
+        fence: Compare,
+        false_alarms: FalseAlarmPool,
+        lag_totals: LagTotals,
+        loads_all: bool = True,
+    ) -> None:
+        """Without `loads_all`, `demands` has only the receivers that `select_receivers` has added."""
+        super().__init__()
         self.has_progress = asyncio.Event()
         self.fleet = cluster.fleets.current  # The driver sets the version whose pairs the states hold.
         self._cluster = cluster
@@ -43,14 +56,21 @@ class SweepReceivers:
         self._false_alarms = false_alarms
         self._updater = ReceiverUpdater(cluster.receivers, [fence], cluster.run_blocking)
         self._reconciled_updater = ReconciledUpdater(cluster.fleets, self._updater)
-        self._mirror = Mirror(cluster.store, DEMAND_PREFIX, decode_demand, self._count_change)
+        mirror_type = Mirror if loads_all else SelectedMirror
+        self._mirror: Mirror[ReceiverDemand] = mirror_type(
+            cluster.store, DEMAND_PREFIX, decode_demand, self._count_change
+        )
         self.demands = self._mirror.values
-        self._lag_totals: LagTotals = {}
+        self.lag_totals = lag_totals
         # By sweep id: the open, coupled, uncoupled and undecided pairs.
         self._pair_counts: dict[int, list[int]] = defaultdict(lambda: [0, 0, 0, 0])
 
     async def run(self) -> None:
         await self._mirror.run()
+
+    async def select_receivers(self, receiver_ids: Iterable[str]) -> None:
+        if isinstance(self._mirror, SelectedMirror):
+            await self._mirror.select_names(receiver_ids)
 
     async def synchronize_demands(self) -> None:
         """Wait until `demands` reflects every save that has committed."""
@@ -144,7 +164,7 @@ class SweepReceivers:
         """
         demands = [demand for x in topology.loops if (demand := self.demands.get(x))]
         try:
-            changes = await self._cluster.run_blocking(update_policies, demands, is_final, self._lag_totals)
+            changes = await self._cluster.run_blocking(update_policies, demands, is_final, self.lag_totals)
         except msgspec.DecodeError:
             await self.rebuild_demands(topology, [demand.receiver for demand in demands])
             return True
@@ -256,3 +276,5 @@ class SweepReceivers:
                 counts[2] += sign * demand.uncoupled_count
                 counts[3] += sign * demand.undecided_count
         self.has_progress.set()
+        if new and new.open_count > (old.open_count if old else 0):
+            self._notify_listeners(receiver)

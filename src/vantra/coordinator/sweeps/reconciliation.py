@@ -11,6 +11,7 @@ from vantra.coordinator.sweeps.receivers import SweepReceivers
 from vantra.coordinator.sweeps.rounds import SweepRounds
 from vantra.store.fleets import FleetHead
 from vantra.store.interface import Compare
+from vantra.store.owners import OwnerRepository
 from vantra.store.sweeps import require_commit
 
 # A snapshot follows once the deltas have about a tenth of its size, which bounds the time to load a version.
@@ -106,8 +107,12 @@ class FleetReconciler:
         """Keep the snapshots of the archived maps, and all versions from the oldest that a round needs."""
         cluster = self._cluster
         versions = {x.sweep.fleet_version for x in await cluster.history.delete_expired_sweeps(self._fence)}
+        owner_versions = await OwnerRepository(cluster.store).list_fleet_versions()
+        await self._rounds.load_counter()  # The feed then has the rounds that an owner no longer reports.
         round_versions = (x.fleet.version for x in cluster.rounds.rounds.values())
-        oldest_version = min([context.fleet.version, *round_versions, *self._list_planned_versions()])
+        oldest_version = min(
+            [context.fleet.version, *round_versions, *owner_versions, *self._list_planned_versions()]
+        )
         stored_versions = (await cluster.fleets.repository.load_head())[0].stored_versions
         if not (base_version := max((x for x in stored_versions if x <= oldest_version), default=0)):
             return

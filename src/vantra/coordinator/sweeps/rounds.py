@@ -1,44 +1,34 @@
-"""The leader's side of a round: saving it, waiting for its reports and entering it in the ledger."""
+"""The leader's side of a round: cancelling it, waiting for its reports and entering it in the ledger."""
 
 import asyncio
 import math
 from collections import Counter
 from collections.abc import Collection
-from functools import partial
 
 from vantra.clock import sleep_for
 from vantra.coordinator.analysis.backlog import read_backlog_revision
 from vantra.coordinator.analysis.outcomes import RoundOutcome
-from vantra.coordinator.fleet_registry import FleetVersion
 from vantra.coordinator.round_feed import ActiveRound
 from vantra.coordinator.safety.guardrails import has_guardrail
-from vantra.coordinator.sweeps.claims import LeaderReservations, StartSchedule
 from vantra.coordinator.sweeps.context import (
     ClusterState,
     SweepContext,
     run_until_first_returns,
 )
 from vantra.coordinator.sweeps.reports import ReportTracker
+from vantra.coordinator.sweeps.round_writer import MAX_CANCELLED_EXPERIMENT_COUNT, RoundWriter
 from vantra.coordinator.tasks import wait_for_event
-from vantra.fleet.compatibility import requires_new_rounds
 from vantra.fleet.model import Settings
 from vantra.fleet.patch import FleetPatch
 from vantra.planning.rounds.futility import FutilityTracker
-from vantra.planning.sweeps.false_alarm_pool import FalseAlarmPool
 from vantra.planning.sweeps.ledger import (
-    DAY_SECONDS,
-    WEEK_SECONDS,
-    LoopUsage,
     RoundUsage,
-    SweepLedger,
     summarize_loop_usage,
 )
 from vantra.planning.sweeps.patch_review import list_forbidden_experiments
-from vantra.planning.sweeps.reservations import ReservationConflictError, build_reservation
-from vantra.protocol.rounds import RoundPlan
+from vantra.protocol.sweeps import SweepState
 from vantra.store.interface import Compare
-from vantra.store.rounds import ROUND_COUNTER_KEY
-from vantra.store.sweeps import StaleStateError, require_commit
+from vantra.store.sweeps import require_commit
 
 # Missing reports are awaited for half of the rest, which costs no time, within these bounds.
 MIN_REPORT_TIMEOUT_TRIALS = 4
@@ -46,8 +36,6 @@ MAX_REPORT_TIMEOUT_SECONDS = 600.0
 # Event-loop seconds. The wait is also extended by this much while reports are still arriving.
 REPORT_GRACE_SECONDS = 5.0
 REPORT_GRACE_SECONDS_PER_LOOP = 0.001
-# Their ids take about 250 kB of the round's header. A change that forbids more cancels the round.
-MAX_CANCELLED_EXPERIMENT_COUNT = 10_000
 
 
 def compute_report_timeout(settings: Settings, clock_speed: float) -> float:
@@ -60,128 +48,21 @@ def _compute_min_report_timeout(settings: Settings, clock_speed: float) -> float
     return max(MIN_REPORT_TIMEOUT_TRIALS * settings.trial_seconds, REPORT_GRACE_SECONDS * clock_speed)
 
 
-class SweepRounds:
+class SweepRounds(RoundWriter):
     def __init__(self, cluster: ClusterState, fence: Compare) -> None:
-        self.ledger = SweepLedger(0)
-        self._starts = (
-            StartSchedule()
-        )  # It outlasts a step, or frequent steps would start only one partition.
-        self.reservations = LeaderReservations(cluster.run_blocking, self._starts)
-        self.false_alarms = FalseAlarmPool()
+        super().__init__(cluster)
         self.reports = ReportTracker(cluster.store)
-        self.amplitudes = cluster.amplitudes.create_mirror()
-        self._cluster = cluster
         self._fence = fence
-        self._feed = cluster.rounds
-        self._repository = cluster.rounds.repository
-        self.counter_guard = Compare(ROUND_COUNTER_KEY, 0)  # True until the next round is saved.
-        # Held for each write of the leader that compares the counter or the fleet's head.
-        self.write_lock = asyncio.Lock()
-        self.restrictions = FleetPatch()  # Those that wait for a lease. They already bind new rounds.
-        self._last_round_id = 0
-        self._finishing_round_ids: set[int] = set()  # Each may be in the stored ledger but not in `ledger`.
 
-    async def claim_rounds(self) -> None:
-        async with self.write_lock:
-            await self.claim_counter()
-
-    async def claim_counter(self) -> None:
-        """Make the feed complete: afterwards no earlier `save_round` can still commit. Needs `write_lock`."""
-        last_round_id, self.counter_guard = require_commit(await self._repository.claim_counter(self._fence))
-        self._last_round_id = max(self._last_round_id, last_round_id)
-        await self._feed.wait_for_revision(self.counter_guard.revision)
-
-    async def load_ledger(self, sweep_id: int) -> list[ActiveRound]:
-        """Bring `ledger` and `reservations` up to date, and return the rounds that it may lack."""
-        active_rounds = dict(self._feed.rounds)
-        if self.ledger.sweep_id != sweep_id:
-            ledger, horizon = (
-                SweepLedger(sweep_id),
-                self._cluster.service_clock.get_time() - WEEK_SECONDS - DAY_SECONDS,
-            )
-            async for usage in self._repository.iterate_usage(partial(self._replace_usage, sweep_id)):
-                if usage.sweep_id != sweep_id and usage.finished_at < horizon:
-                    await self._repository.delete_usage(usage.round_id, self._fence)
-                else:
-                    await self._cluster.run_blocking(ledger.add_round, usage)
-            self.ledger, self._starts = ledger, StartSchedule()
-        for round_id in sorted(self._finishing_round_ids - active_rounds.keys()):
-            if finished_usage := await self._repository.load_usage(round_id):
-                self.ledger.add_round(finished_usage)
-        self._finishing_round_ids = set(active_rounds)
-        self.reservations = LeaderReservations(self._cluster.run_blocking, self._starts)
-        await self.reservations.reserve_rounds(active_rounds.values(), ())
-        self.false_alarms.load_charges(self.ledger, (x.index.plan for x in active_rounds.values()))
-        return list(active_rounds.values())
-
-    async def _replace_usage(self, sweep_id: int, round_id: int) -> RoundUsage:
-        """Replace a corrupt entry with a round that ends now, and has used up every budget."""
-        topology, now = (
-            (await self._cluster.fleets.load_current()).topology,
-            self._cluster.service_clock.get_time(),
-        )
-        loops = {
-            loop.id: LoopUsage(
-                now, loop.get_max_hold_seconds(topology.settings), loop.max_pushes_per_day or 0
-            )
-            for loop in topology.loops.values()
-        }
-        usage = RoundUsage(round_id, sweep_id, now, loops=loops, false_alarm_charge=math.inf)
-        require_commit(await self._repository.finish_round(usage, [self._fence]))
-        return usage
-
-    def allocate_round_id(self, unused_id: int = 0) -> int:
-        """Return the newest id, because the rounds that hold one loop must have increasing ids."""
-        if not 0 < unused_id == self._last_round_id:
-            self._last_round_id += 1
-        return self._last_round_id
-
-    async def save_round(
-        self,
-        context: SweepContext,
-        plan: RoundPlan,
-        fleet: FleetVersion,
-        partition_id: str,
-        held_quota: int | None,
-    ) -> ActiveRound:
-        """Save a plan for `fleet`, and replace the partition's claim with the round's reservation.
-
-        Its experiments that later fleet changes forbid start as cancelled.
-        """
-        fleets, reservations = self._cluster.fleets, self.reservations
-        reservation = await self._cluster.run_blocking(build_reservation, fleet.topology, plan, held_quota)
-        async with self.write_lock:
-            # The feed has every round that was saved before `counter_guard`.
-            await reservations.reserve_rounds(self._feed.rounds.values(), self.ledger.round_ids)
-            try:
-                reservations.check_reservation(partition_id, fleet.topology, reservation)
-            except ReservationConflictError as error:
-                raise StaleStateError(f"round {plan.id} conflicts with another: {error}") from error
-            head, head_guard = await fleets.repository.load_head()
-            current, planned = (await fleets.resolve_head(head, head_guard)).topology, fleet.topology
-            loops = {
-                x.sender: current.loops.get(x.sender) for x in plan.experiments
-            } | self.restrictions.loops
-            experiment_ids = list_forbidden_experiments(planned, plan.experiments, loops)
-            if (
-                self.restrictions.settings
-                or requires_new_rounds(planned.settings, current.settings)
-                or len(experiment_ids) > MAX_CANCELLED_EXPERIMENT_COUNT
-            ):
-                raise StaleStateError(f"version {head.version} of the fleet forbids round {plan.id}")
-            plan = self.false_alarms.charge_plan(plan)
-            compares = [*context.compares, self.counter_guard, head_guard]
-            times = dict.fromkeys(experiment_ids, self._cluster.service_clock.get_time())
-            revision = require_commit(
-                await self._repository.save_round(
-                    plan, fleet.version, compares, self._last_round_id, times, held_quota
-                )
-            )
-            self.counter_guard = Compare(ROUND_COUNTER_KEY, revision)
-            reservations.add_reservation(plan.id, reservation)
-            reservations.release_reservation(partition_id)
-            await self._feed.wait_for_revision(revision)
-        return require_commit(self._feed.rounds.get(plan.id))
+    async def cancel_if_disallowed(self, context: SweepContext, active_round: ActiveRound) -> None:
+        plan, sweep = active_round.index.plan, context.control.active_sweep
+        now = self._cluster.service_clock.get_time()
+        if (
+            not (sweep and sweep.state is SweepState.RUNNING and sweep.id == plan.sweep_id)
+            or not context.excluded_loops.isdisjoint(active_round.index.holds)
+            or (now < plan.end and context.calendar.has_blackout(max(now, plan.start), plan.end))
+        ):
+            await self.cancel_round(active_round)
 
     async def restrict_round(self, active_round: ActiveRound, restrictions: FleetPatch) -> None:
         """Cancel what `restrictions` forbid. The agent of a changed loop ends its hold by itself."""
@@ -214,7 +95,6 @@ class SweepRounds:
     async def finish_round(self, active_round: ActiveRound) -> RoundUsage:
         """Wait for the round's end and reports, and then replace it with its entry in the ledger."""
         plan = active_round.index.plan
-        self._finishing_round_ids.add(plan.id)
         outcome = await self._wait_for_outcome(active_round)
         loops = await self._cluster.run_blocking(
             summarize_loop_usage,
@@ -252,11 +132,19 @@ class SweepRounds:
         )
         if await self._repository.finish_round(usage, [self._fence, active_round.retained_guard]) is None:
             usage = require_commit(await self._repository.load_usage(plan.id))
-        self.ledger.add_round(usage)
-        self._finishing_round_ids.discard(plan.id)
-        self.reservations.release_reservation(plan.id)
+        async with self._ledger_lock:
+            self.ledger.add_round(usage)
+            self.reservations.release_reservation(plan.id)
         self.false_alarms.add_finished_plan(plan)
         return usage
+
+    async def _replace_usage(self, sweep_id: int, round_id: int) -> RoundUsage:
+        usage = await super()._replace_usage(sweep_id, round_id)
+        require_commit(await self._repository.finish_round(usage, [self._fence]))
+        return usage
+
+    async def _expire_usage(self, round_id: int) -> None:
+        await self._repository.delete_usage(round_id, self._fence)
 
     async def _wait_for_outcome(self, active_round: ActiveRound) -> RoundOutcome:
         missing_loops = set(active_round.index.holds)

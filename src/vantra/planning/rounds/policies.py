@@ -33,7 +33,7 @@ def _decide_policy(reports: list[LagReport], is_final: bool, is_complete: bool) 
     return LagPolicy(answer, had_long_delays or any(x.delayed_count for x in reports))
 
 
-def _sum_couplings(reports: Collection[LagReport]) -> LagReport:
+def sum_couplings(reports: Collection[LagReport]) -> LagReport:
     total = LagReport(LagPolicy())
     for name in ("slower_count", "not_slower_count", "delayed_count"):
         setattr(total, name, sum(getattr(report, name) for report in reports))
@@ -65,7 +65,7 @@ def update_policies(
         policy = _decide_policy(
             [*by_receiver.values(), *list(components.values())], is_final, bool(known_receivers)
         )
-        components[min(by_receiver)] = _sum_couplings(by_receiver.values())
+        components[min(by_receiver)] = sum_couplings(by_receiver.values())
         for receiver, report in by_receiver.items():
             is_relevant = report.lagged_count or policy.has_long_delays != report.policy.has_long_delays
             if (is_relevant and policy != report.policy) or (is_final and report.unmeasured_count):

@@ -25,6 +25,8 @@ def _sum_grants(plan: RoundPlan) -> float:
 
 class FalseAlarmPool:
     def __init__(self) -> None:
+        # In a process that lacks most demands: a recent `sum_credit` of the one that has them all.
+        self.fixed_credit: float | None = None
         self._demands: dict[str, ReceiverDemand] = {}
         self._credits = defaultdict[int, float](float)  # By sweep id.
         self._sweep_id = 0
@@ -41,6 +43,10 @@ class FalseAlarmPool:
                 self._credits[demand.sweep_id] += sign * (report.balance + report.granted)
         if new:
             self._demands[receiver] = new
+
+    def sum_credit(self) -> float:
+        """Return the sweep's budget before the charges of its rounds."""
+        return self._credits[self._sweep_id] + self._recovered
 
     def summarize_funds(self, receivers: Iterable[str]) -> FalseAlarmFunds:
         """Return what a planner of `receivers` should grant. `charge_plan` enforces the sweep's limit."""
@@ -63,7 +69,8 @@ class FalseAlarmPool:
         """
         if not (total := _sum_grants(plan)):
             return plan
-        available = self._credits[plan.sweep_id] - self._charge + self._recovered
+        credit = self._credits[plan.sweep_id] if self.fixed_credit is None else self.fixed_credit
+        available = credit - self._charge + self._recovered
         if total > available:
             factor = max(available, 0.0) / total
             holds = (
@@ -74,6 +81,11 @@ class FalseAlarmPool:
         charge, self._recovered = _sum_grants(plan) - self._recovered, 0.0
         self._charge += charge
         return replace(plan, false_alarm_charge=charge)
+
+    def refund_plan(self, plan: RoundPlan) -> None:
+        """Undo `charge_plan` for its result, whose save has certainly failed."""
+        self._charge -= plan.false_alarm_charge
+        self._recovered += _sum_grants(plan) - plan.false_alarm_charge
 
     def add_finished_plan(self, plan: RoundPlan) -> None:
         if _sum_grants(plan):

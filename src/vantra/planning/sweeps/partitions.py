@@ -120,11 +120,16 @@ class Partition:
 
 
 def split_partitions(
-    topology: Topology, assignment: Mapping[str, int], previous: Mapping[str, Partition] | None = None
+    topology: Topology,
+    assignment: Mapping[str, int],
+    previous: Mapping[str, Partition] | None = None,
+    numbers: Collection[int] | None = None,
 ) -> dict[str, Partition]:
-    """Return the partitions by id. An unchanged one of `previous` stays the same object."""
+    """Return the partitions by id, or those with `numbers`. An unchanged one of `previous` is not rebuilt."""
     partitions = {}
     for partition_id, receivers in group_receivers(topology, assignment).items():
+        if numbers is not None and assignment.get(partition_id, UNASSIGNED) not in numbers:
+            continue
         old = previous and previous.get(partition_id)
         is_unchanged = old and old.matches_fleet(topology, receivers)
         partitions[partition_id] = old if old and is_unchanged else Partition(topology, receivers)
