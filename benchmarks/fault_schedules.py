@@ -46,6 +46,7 @@ def run_seed(
     counts.update({f"voids.{reason}": count for reason, count in result.sweep.progress.voids.items()})
     counts.update(leases=len(result.history.grants), map_reads=len(result.history.map_reads))
     counts.update(concurrent_rounds=result.history.round_overlaps.concurrent_count)
+    counts.update(owner_failovers=result.history.round_overlaps.owners.failover_count)
     return result.violations, counts
 
 

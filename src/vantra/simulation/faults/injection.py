@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from vantra.coordinator.node import Coordinator
 from vantra.protocol.sweeps import ConflictError
 from vantra.simulation.faults.history import History, StopEpisode
-from vantra.simulation.faults.schedule import PUSH_TRIGGER, TUNER_KINDS, Fault, Kind, Target
+from vantra.simulation.faults.schedule import PLAN_TRIGGER, PUSH_TRIGGER, TUNER_KINDS, Fault, Kind, Target
 from vantra.simulation.faults.tuner_faults import TunerFaults
 from vantra.simulation.run_record import FaultRow
 from vantra.simulation.virtual.actuator import AppliedWrite, ReadbackFault, ReadFault, WriteFault
@@ -54,6 +54,9 @@ class ScheduleInjector:
         self._active_faults: set[tuple[str, str]] = set()  # Host id and category.
         deployment.network.message_listeners.append(
             lambda loop_id, message: self._fire_trigger(type(message).__name__, loop_id)
+        )
+        history.round_overlaps.owners.counter_listeners.append(
+            lambda: self._fire_trigger(PLAN_TRIGGER, PLAN_TRIGGER)
         )
         for host in deployment.loops.values():
             self.observe_host(host)
@@ -107,6 +110,10 @@ class ScheduleInjector:
                 ]
             case Target.LEADER:
                 candidates = [node for node in deployment.nodes if node.coordinator.is_leader]
+            case Target.OWNER:
+                candidates = [
+                    deployment.hosts[x] for x in self._history.round_overlaps.owners.list_host_ids()
+                ]
             case Target.STORE_MEMBER:
                 candidates = deployment.store.members
             case Target.ALL_COORDINATORS:

@@ -4,6 +4,7 @@ import asyncio
 from contextlib import aclosing
 
 from vantra.coordinator.sweeps.context import run_until_first_returns
+from vantra.simulation.faults.owner_activity import OwnerActivity
 from vantra.simulation.virtual.store import StoreCluster
 from vantra.store.fleets import FleetRepository
 from vantra.store.memory import MemoryStore
@@ -17,6 +18,7 @@ class RoundOverlaps:
     def __init__(self) -> None:
         self.conflicts: list[str] = []
         self.concurrent_count = 0  # Rounds that were saved while another was unfinished.
+        self.owners = OwnerActivity()
 
     async def follow_rounds(self, store: StoreCluster) -> None:
         """Run until cancelled."""
@@ -26,7 +28,11 @@ class RoundOverlaps:
                 await asyncio.sleep(RESTORE_CHECK_SECONDS)
 
         while True:
-            await run_until_first_returns(self._check_rounds(store.data), wait_for_restore(store.data))
+            await run_until_first_returns(
+                self._check_rounds(store.data),
+                self.owners.follow_store(store.data),
+                wait_for_restore(store.data),
+            )
 
     async def _check_rounds(self, data: MemoryStore) -> None:
         unfinished: dict[str, set[str]] = {}  # By header key, the held loops and their resources.

@@ -57,12 +57,16 @@ class Target(StrEnum):
     RECEIVER = auto()  # A loop that is at neutral.
     COORDINATOR = auto()  # The one that serves the loop of the trigger.
     LEADER = auto()
+    OWNER = auto()  # A coordinator that owns partitions.
     ALL_COORDINATORS = auto()
     STORE_MEMBER = auto()
     ALL_STORE_MEMBERS = auto()
 
 
-PUSH_TRIGGER = "push"  # A write under a token takes effect. Every other trigger names a message.
+PUSH_TRIGGER = "push"  # A write under a token takes effect.
+PLAN_TRIGGER = (
+    "plan"  # The round counter changes, as just before a save. Every other trigger names a message.
+)
 _TRIGGERS = (
     *("Assignment", "AcquireLease", "LeaseGranted", "RenewLease", "ReleaseLease", "SubmitObservation"),
     *[PUSH_TRIGGER] * 3,
@@ -198,7 +202,10 @@ def generate_change_schedule(seed: int) -> FaultSchedule:
 
 
 def generate_partitioned_schedule(seed: int) -> FaultSchedule:
-    """Cut a larger fleet into tiny partitions, and add leader failures. Some have limits or fleet changes."""
+    """Cut a larger fleet into tiny partitions, and add failures of leaders and owners.
+
+    Some have limits or fleet changes.
+    """
     schedule, rng = generate_schedule(seed), random.Random(f"{seed}/partitions")
     scenario = _generate_small_scenario(
         seed, rng, loop_count_range=(16, 28), resource_multipliers=(15, 25, 35)
@@ -214,14 +221,39 @@ def generate_partitioned_schedule(seed: int) -> FaultSchedule:
         )
         for _ in range(rng.randint(2, 4))
     )
+    owner_faults = _generate_owner_faults(round_seconds, random.Random(f"{seed}/owners"))
     schedule = dataclasses.replace(
         schedule,
         scenario=dataclasses.replace(scenario, fleet=replace(scenario.fleet, settings=settings)),
-        faults=(*schedule.faults, *failovers),
+        faults=(*schedule.faults, *failovers, *owner_faults),
         watchdog_loops=(),
         partition_loop_count=rng.randint(3, 6),
     )
     return _add_changes(schedule) if rng.random() < 0.3 else schedule
+
+
+def _generate_owner_faults(round_seconds: float, rng: random.Random) -> list[Fault]:
+    """Most start between the allocation of a round id and the save, and outlast the owner's grace."""
+    kinds = (
+        Kind.PAUSE,
+        Kind.CRASH,
+        Kind.PARTITION,
+        Kind.STORE_PARTITION,
+        Kind.INBOUND_PARTITION,
+        Kind.MESSAGE_FAULTS,
+    )
+    return [
+        Fault(
+            rng.choice(kinds),
+            Target.OWNER,
+            PLAN_TRIGGER,
+            rng.uniform(200, 1500),
+            rng.uniform(0, 6 * round_seconds),
+            rng.uniform(0, 0.02),
+            rng.random(),
+        )
+        for _ in range(rng.randint(3, 6))
+    ]
 
 
 def _add_changes(schedule: FaultSchedule) -> FaultSchedule:

@@ -1,0 +1,245 @@
+"""Partitions that other processes than the leader plan, with the scripted detector."""
+
+import asyncio
+import itertools
+import random
+
+import pytest
+
+from tests.coordinator.sweep_harness import DAY, HOUR
+from tests.coordinator.test_partitions import RING, STAR, build_bridge, build_chain, build_scenario, run_sweep
+from tests.simulation.schedules import list_failed_checks
+from vantra.coordinator.sweeps import owner
+from vantra.coordinator.sweeps.round_writer import RoundWriter
+from vantra.planning.sweeps.ownership import distribute_partitions
+from vantra.simulation.faults.round_overlaps import RoundOverlaps
+from vantra.simulation.faults.schedule import PLAN_TRIGGER, Fault, Kind, Target
+from vantra.simulation.timeline import Timeline
+from vantra.simulation.virtual.deployment import Deployment
+from vantra.simulation.virtual.runner import run_strictly
+from vantra.store.owners import OwnerRepository
+from vantra.store.rounds import ROUND_COUNTER_KEY, RoundRepository
+from vantra.store.sweeps import OWNER_PREFIX
+
+FEEDS = [f"feed-{index:02}" for index in range(8)]
+# Each link is on two random feeds, so every cut crosses many of the pairs.
+MESH = [
+    *(build_bridge(f"own-{x}", x) for x in FEEDS),
+    *(
+        build_bridge(f"link-{x}-{y}", x, y)
+        for x, y in random.Random(1).sample([*itertools.combinations(FEEDS, 2)], 13)
+    ),
+]
+OWNER_FAILURES = tuple(
+    Fault(kind, Target.OWNER, PLAN_TRIGGER, 600, earliest_time=700 * index, delay_seconds=0.002 * index)
+    for index, kind in enumerate([Kind.CRASH, Kind.PAUSE, Kind.PARTITION] * 2)
+)
+
+
+def run_script(loops, script, partition_loop_count=6, node_count=3):
+    deployment = Deployment(build_scenario(loops), 1, node_count=node_count, uses_scripted_detector=True)
+
+    async def run_main():
+        await deployment.start_hosts()
+        await deployment.force_partitions(partition_loop_count)
+        await asyncio.sleep(HOUR)  # An agent rests after its start.
+        await script(deployment)
+
+    run_strictly(deployment.event_loop, run_main())
+
+
+async def load_owners(deployment):
+    """Return each owner's record and its revision by host id."""
+    records = await OwnerRepository(deployment.store.data).load_records()
+    return {process_id.partition("@")[0]: record for process_id, record in records.items()}
+
+
+def find_leader(deployment):
+    return next(x for x in deployment.nodes if x.is_running and x.coordinator.is_leader)
+
+
+@pytest.fixture
+def saving_hosts(monkeypatch):
+    host_ids, save_round = [], RoundWriter.save_round
+
+    async def record_save(rounds, *arguments):
+        active_round = await save_round(rounds, *arguments)
+        host_ids.append(rounds._cluster.node_id)
+        return active_round
+
+    monkeypatch.setattr(RoundWriter, "save_round", record_save)
+    return host_ids
+
+
+def test_partitions_are_balanced_and_move_only_as_needed():
+    shares = distribute_partitions(range(7), "abc", {})
+    assert shares == {"a": (-1, 0, 1, 2), "b": (3, 4), "c": (5, 6)}
+    assert distribute_partitions(range(7), "cab", shares) == shares
+    assert distribute_partitions(range(7), "bc", shares) == {"b": (-1, 0, 1, 3, 4), "c": (2, 5, 6)}
+    assert distribute_partitions(range(7), "abcd", shares) == shares | {"a": (-1, 0, 1), "d": (2,)}
+    assert distribute_partitions((), "ab", {"b": (-1,)}) == {"b": (-1,)}
+
+
+@pytest.mark.parametrize("loops", [RING, STAR, MESH], ids=["ring", "three partitions meet", "dual feeds"])
+def test_owners_map_a_connected_fleet_through_their_failures(loops):
+    result = run_sweep(loops, OWNER_FAILURES)
+    assert list_failed_checks(result) == []
+    assert result.history.round_overlaps.owners.failover_count >= 3
+    assert (result.score.misses, result.score.false_detections) == (0, 0)
+
+
+@pytest.mark.parametrize(("partition_loop_count", "is_delegated"), [(6, True), (100, False)])
+def test_leader_plans_only_a_small_fleet(saving_hosts, partition_loop_count, is_delegated):
+    async def script(deployment):
+        sweep = await deployment.wait_for_sweep(await deployment.start_sweep(), DAY)
+        assert (sweep.outcome, sweep.progress.undecided_count) == ("completed", 0)
+        leader_id = find_leader(deployment).id
+        assert set(saving_hosts) == (
+            {x.id for x in deployment.nodes} - {leader_id} if is_delegated else {leader_id}
+        )
+        assert not (await deployment.store.data.get_range("sweep/owner")).entries
+
+    run_script(RING, script, partition_loop_count)
+
+
+def test_owner_loads_only_the_demands_of_its_partitions(monkeypatch):
+    loops, views, create_receivers = build_chain(40), [], owner.SweepReceivers
+
+    def record_view(*arguments, **options):
+        views.append(create_receivers(*arguments, **options))
+        return views[-1]
+
+    async def script(deployment):
+        await deployment.start_sweep()
+        await asyncio.sleep(HOUR)
+        assert len(views) == 2 and all(len(x.demands) < 0.6 * len(loops) for x in views)
+        assert {x for view in views for x in view.demands} >= {loop.id for loop in loops}
+
+    monkeypatch.setattr(owner, "SweepReceivers", record_view)
+    run_script(loops, script, 40)
+
+
+def test_owners_start_in_turn():
+    run_script(build_chain(31, "a"), check_first_starts, 30)
+
+
+async def check_first_starts(deployment):
+    starts = {}  # By round id.
+    deployment.nodes[0].coordinator.rounds.add_listener(
+        lambda x: starts.setdefault(x.index.plan.id, (x.index.plan.start, "own-afeed-00" in x.index.holds))
+    )
+    await deployment.start_sweep()
+    await asyncio.sleep(HOUR)
+    first_starts = [min(time for time, side in starts.values() if side is x) for x in (False, True)]
+    assert abs(first_starts[0] - first_starts[1]) == pytest.approx(
+        1350, abs=100
+    )  # About half of a round and its rest.
+
+
+def test_new_leader_keeps_the_owners_that_do_not_lead():
+    async def script(deployment):
+        sweep = await deployment.start_sweep()
+        await asyncio.sleep(300)
+        before = await load_owners(deployment)
+        await deployment.start_fault("crash", "coordinator", find_leader(deployment).id)
+        await asyncio.sleep(300)
+        after = await load_owners(deployment)
+        assert len(before) == len(after) == 3 and find_leader(deployment).id not in after
+        assert sum(before.get(x) == record for x, record in after.items()) >= 2
+        assert (await deployment.wait_for_sweep(sweep, DAY)).outcome == "completed"
+
+    run_script(RING, script, node_count=5)
+
+
+def test_reservation_of_a_stalled_owner_ends_with_its_round(monkeypatch):
+    """Its heartbeat continues, so its partitions do not move."""
+
+    async def wait_forever(*_):
+        await asyncio.Event().wait()
+
+    async def script(deployment):
+        await deployment.start_sweep()
+        await asyncio.sleep(4 * HOUR)
+        leader = find_leader(deployment).coordinator
+        assert not leader.rounds.rounds
+        assert (await leader.sweeps.get_status()).sweep.progress.round_count == 3
+
+    monkeypatch.setattr(RoundWriter, "finish_round", wait_forever)
+    run_script(RING, script)
+
+
+def test_owner_that_ignores_its_record_is_replaced(monkeypatch, saving_hosts):
+    run_owner, stalled_ids = owner.PartitionOwner.run, []
+
+    async def stall_first_owner(partition_owner):
+        if not stalled_ids:
+            stalled_ids.append(partition_owner._cluster.node_id)
+            await asyncio.Event().wait()
+        await run_owner(partition_owner)
+
+    async def script(deployment):
+        assert (await deployment.wait_for_sweep(await deployment.start_sweep(), DAY)).outcome == "completed"
+        assert stalled_ids[0] not in saving_hosts
+
+    monkeypatch.setattr(owner.PartitionOwner, "run", stall_first_owner)
+    run_script(RING, script)
+
+
+def test_pause_and_cancellation_stop_the_owners():
+    async def script(deployment):
+        sweep = await deployment.start_sweep()
+        await asyncio.sleep(HOUR / 2)
+        for command in ("pause_sweep", "resume_sweep", "cancel_sweep"):
+            await deployment.retry_request(lambda node, x=command: getattr(node.sweeps, x)("test"))
+            started_at = deployment.event_loop.now
+            await asyncio.sleep(HOUR / 3 if command == "resume_sweep" else 3 * HOUR)
+            holds = Timeline(deployment.actuations, []).holds.values()
+            assert any(end > started_at + 60 for row in holds for _, end in row) == (
+                command == "resume_sweep"
+            )
+        assert (await deployment.wait_for_sweep(sweep, DAY)).outcome == "cancelled"
+
+    run_script(RING, script)
+
+
+@pytest.mark.parametrize(
+    ("removed_keys", "has_conflict"),
+    [
+        ((), False),
+        ((OWNER_PREFIX,), False),
+        ((ROUND_COUNTER_KEY,), False),
+        ((OWNER_PREFIX, ROUND_COUNTER_KEY), True),
+    ],
+    ids=["both compares", "no fence", "no counter", "neither"],
+)
+def test_delayed_save_of_a_replaced_owner(monkeypatch, removed_keys, has_conflict):
+    """Its request reaches the store after the next owner has saved a round for the same partition."""
+    delayed_saves, save_round, overlaps = [], RoundRepository.save_round, RoundOverlaps()
+
+    async def delay_first_save(repository, *arguments):
+        if not delayed_saves:
+            delayed_saves.append(arguments)
+            await asyncio.Event().wait()
+        return await save_round(repository, *arguments)
+
+    async def script(deployment):
+        checker = asyncio.create_task(overlaps.follow_rounds(deployment.store))
+        await deployment.start_sweep()
+        await deployment.wait_until(lambda: delayed_saves, "the first save")
+        plan, version, compares, *arguments = delayed_saves[0]
+        host_id = compares[0].key.removeprefix(OWNER_PREFIX).partition("@")[0]
+        await deployment.start_fault("pause", "coordinator", host_id)
+        rounds, loop_id = find_leader(deployment).coordinator.rounds.rounds, plan.holds[0].loop
+        await deployment.wait_until(
+            lambda: any(loop_id in x.index.holds for x in rounds.values()), "a round", 2 * HOUR
+        )
+        compares = [x for x in compares if not x.key.startswith(removed_keys)]
+        revision = await save_round(
+            RoundRepository(deployment.store.data), plan, version, compares, *arguments
+        )
+        await asyncio.sleep(1)
+        checker.cancel()
+        assert (revision is not None, bool(overlaps.conflicts)) == (has_conflict, has_conflict)
+
+    monkeypatch.setattr(RoundRepository, "save_round", delay_first_save)
+    run_script(RING, script)
