@@ -7,6 +7,7 @@ from vantra.simulation.faults.schedule import (
     READBACK_KINDS,
     Kind,
     Target,
+    generate_partitioned_schedule,
     generate_readback_schedule,
     generate_schedule,
 )
@@ -38,7 +39,8 @@ def test_slow_and_failing_read_backs_break_no_invariant(seed):
 def test_subset_covers_every_kind_and_target():
     faults = [fault for seed in SEEDS for fault in generate_schedule(seed).faults]
     assert {fault.kind for fault in faults} == set(Kind) - set(READBACK_KINDS)
-    assert {fault.target for fault in faults} == set(Target)
+    assert {fault.target for fault in faults} == set(Target) - {Target.OWNER}
+    assert Target.OWNER in {fault.target for fault in generate_partitioned_schedule(0).faults}
     faults = [fault for seed in READBACK_SEEDS for fault in generate_readback_schedule(seed).faults]
     assert {fault.kind for fault in faults} >= set(READBACK_KINDS)
 
