@@ -33,10 +33,15 @@ the number of sizing trains, so **no difference of these means is separated from
 | A | That, with wider pulses from the fifth look on, and the next row's deferral | 25.7; 28.9; 23.2 | 25.9 | 798 | 21; 27; 31 |
 | B | Washouts first, and **a saturated lock defers no test's pulses beyond its queue** | 27.0; 28.2; 23.1 | 26.1 | 772 | 26; 29; 23 |
 | B | That, and **2, 4 and then 8 pulses from the third look on** | 25.1; 30.2; 23.3 | 26.2 | 785 | 10; 10; 10 |
-| C | The repeats only on locks with under two rounds of work ([diff](lock-queues.diff), not adopted yet) | 22.6; 29.6; 22.3 | 24.8 | 789 | 20; 28; 34 |
+| C | **The repeats only on locks with under two rounds of work** | 22.6; 29.6; 22.3 | 24.8 | 789 | 20; 28; 34 |
 
-The repeats end the long series, but they are not free: on the three busiest locks, those retests take 2.0 to 4.3 hours instead of 0.8 to 2.4. With the diff they take 1.0 to 1.9. So the diff is probably the
-better design, above all on a crowded resource, where such retests took 24 of 118 hours. It has had no run of the test suite or of a crowded fleet.
+The repeats end the long series, but they are not free: on the three busiest locks, those retests take 2.0 to 4.3 hours instead of 0.8 to 2.4. With C they take 1.0 to 1.9.
+C was then compared with B in whole ideal sweeps of new fleets. It was shorter in the mean, and cost no more. Most of each difference is again that of the sizing trains.
+
+| sweep hours (held loop-hours) | B | C |
+| --- | --- | --- |
+| 70 loops on one feed, seeds 6101 to 6103 | 53.8 (1,138); 57.3 (1,170); 49.0 (1,044) | 54.8 (1,092); 48.7 (1,107); 48.5 (1,123) |
+| 100 loops, seed 6111 | 30.9 (844) | 25.4 (764) |
 
 Merging the trains of one probe on one resource saved 4% of the confirmations' held time in one pair of runs with the scripted detector.
 

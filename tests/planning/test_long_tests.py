@@ -34,13 +34,13 @@ def count_first_pulses(sweep, ledger, **fields):
     return jobs.pulse_counts[request_jobs[0]]
 
 
-def count_planned_pulses(rule_id, look_count, **fields):
+def count_planned_pulses(rule_id, look_count, other_deficit=0.0, **fields):
     """Return the pulses of the next job for a test that `rule_id` keeps open after `look_count` looks."""
     sweep = create_sweep(8)
     sweep.analyze_holds(sweep.execute_round(sweep.plan_round()))
     ledger = Ledger(sweep.topology, sweep.states["loop-0"])
     channel, ledger.is_open[:] = ledger.channels[0], True
-    channel.tests[["error", "score", "cleared", "deficit", "rule_id"]] = 0.3, 0.0, 0, 0.0, rule_id
+    channel.tests[["error", "score", "cleared", "deficit", "rule_id"]] = 0.3, 0.0, 0, other_deficit, rule_id
     channel.tests["deficit"][0] = 2.0
     looks = np.array([(0, 0, True)] * look_count, LOOK_DTYPE)
     channel.model.segments = [replace(channel.model.segments[0], looks=looks.tobytes())]
@@ -50,6 +50,10 @@ def count_planned_pulses(rule_id, look_count, **fields):
 def test_looks_double_only_for_a_rule_that_cannot_size_them():
     assert [count_planned_pulses(RuleId.EVENT_RATE, count) for count in (1, 2, 3, 4, 9)] == [1, 2, 4, 8, 8]
     assert count_planned_pulses(RuleId.MEAN, 9) == 1
+
+
+def test_no_look_is_repeated_on_a_lock_with_a_long_queue():
+    assert count_planned_pulses(RuleId.EVENT_RATE, 9, other_deficit=200.0) == 1
 
 
 @pytest.mark.parametrize("fields", [{"was_interrupted": True}, {"remaining_pulses": 50}])

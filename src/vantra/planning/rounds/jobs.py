@@ -22,6 +22,7 @@ from vantra.planning.rounds.pulses import choose_pulses
 # On a saturated lock, a block's pulses and gaps last at most this long, or one pulse. Other senders' pulses
 # then replace the gaps, and each result can end the test.
 MAX_SATURATED_BLOCK_CELLS = 16
+MAX_REPEATING_QUEUE_ROUNDS = 2  # Behind more work, a test's next look precedes its lock's last job anyway.
 # Probes share an experiment up to this fraction of a hold. Longer jobs leave more of a hold unused.
 MAX_JOB_FRACTION = 0.28
 MIN_SHARED_JOB_CELLS = 24  # Or up to this length, if that is more.
@@ -158,7 +159,12 @@ def _shape_trains(requests: Requests, blocks: IntArray, limits: _Limits) -> tupl
 
 
 def _shape_blocks(
-    demand: RoundDemand, requests: Requests, blocks: IntArray, probes: IntArray, limits: _Limits
+    demand: RoundDemand,
+    requests: Requests,
+    blocks: IntArray,
+    probes: IntArray,
+    limits: _Limits,
+    has_short_queue: NDArray[np.bool_],
 ) -> Blocks:
     ramps, phases = limits.ramp_cells, limits.phase_cells
     cell_widths, cell_counts = _shape_trains(requests, blocks, limits)
@@ -182,6 +188,7 @@ def _shape_blocks(
     repeats *= ~(demand.was_interrupted[requests.senders] | demand.was_interrupted[requests.receivers])
     repeats *= limits.pulse_counts[blocks] == UNLIMITED_PULSES
     repeats = reduce_groups(np.maximum, blocks, repeats.astype(np.int64), np.zeros_like(counts))
+    repeats *= has_short_queue  # A repeat takes lock time for its gap, and may not have been needed.
     counts = np.maximum(counts, repeats * (counts > 0))
     counts = np.minimum(counts, ((limits.total_cells - phases) // widths + 1) // 2).clip(min=0)
     # A paired train needs a pulse and a neutral phase in each cell, and serves no other train's request.
@@ -272,7 +279,10 @@ def shape_jobs(
     block_rows[request_blocks] = np.arange(len(request_blocks))
     senders, probes = requests.senders[block_rows], requests.probes[block_rows]
     limits = _compute_limits(fleet, demand, requests, request_blocks, senders)
-    blocks = _shape_blocks(demand, requests, request_blocks, probes, limits)
+    indexes, locks = gather_rows(fleet.locks, senders)
+    is_long = demand.sum_lock_loads(requests)[locks] > MAX_REPEATING_QUEUE_ROUNDS * demand.round_cells
+    has_short_queue = np.bincount(indexes, is_long, len(senders)) == 0
+    blocks = _shape_blocks(demand, requests, request_blocks, probes, limits, has_short_queue)
     blocks = undivided = _shorten_saturated_blocks(fleet, demand, senders, blocks)
     max_lengths = np.minimum(
         np.maximum(MAX_JOB_FRACTION * limits.total_cells, MIN_SHARED_JOB_CELLS), limits.total_cells
