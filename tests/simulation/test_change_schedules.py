@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from tests.simulation.schedules import create_loop, create_scenario, list_failed_checks
 from vantra.fleet.model import Parameter
+from vantra.simulation.faults.history import StopEpisode
 from vantra.simulation.faults.runner import check_history, run_schedule
 from vantra.simulation.faults.schedule import (
     ChangeFault,
@@ -101,3 +102,21 @@ def test_a_restriction_must_end_the_pushes_and_a_change_must_take_effect(edited_
     result.history.fleet_changes = [(row, replace(loop, parameters=NARROW_PARAMETERS))]
     result = check_history(schedule, result.history, result.sweep)
     assert list_failed_checks(result) == ["late_restriction", "lost_fleet_change"]
+
+
+def test_a_scoped_stop_binds_a_loop_only_while_it_is_on_the_resource(edited_run):
+    schedule, result = edited_run
+    fleet = schedule.scenario.fleet
+    moved = replace(
+        fleet, loops=tuple(replace(x, resources=("power",)) if x.id == "a" else x for x in fleet.loops)
+    )
+    result.history.stops.append(StopEpisode("stop", ("power",), 0.0, 0.0, 1e9))
+
+    def is_reported(first_fleet, time, second_fleet):
+        result.history.fleets = FleetTimeline(first_fleet)
+        result.history.fleets.append_fleet(time, second_fleet)
+        violations = check_history(schedule, result.history, result.sweep).violations
+        return any(x.check == "emergency_stop" and x.detail.startswith("a ") for x in violations)
+
+    assert is_reported(fleet, 1, moved) and is_reported(moved, 1e8, fleet)
+    assert not is_reported(fleet, 1e8, moved) and not is_reported(moved, 1, fleet)

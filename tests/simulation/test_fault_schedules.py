@@ -2,15 +2,23 @@
 
 import pytest
 
-from vantra.simulation.faults.runner import run_schedule
+from tests.simulation.schedules import create_loop, create_scenario, list_failed_checks
+from vantra.coordinator.safety.stops import Stops
+from vantra.fleet.model import Parameter
+from vantra.simulation.faults.invariants import PromiseChecker
+from vantra.simulation.faults.runner import check_history, run_schedule
 from vantra.simulation.faults.schedule import (
+    PUSH_TRIGGER,
     READBACK_KINDS,
+    Fault,
+    FaultSchedule,
     Kind,
     Target,
     generate_partitioned_schedule,
     generate_readback_schedule,
     generate_schedule,
 )
+from vantra.store.interface import StoreUnavailableError
 
 SEEDS = range(20)
 READBACK_SEEDS = range(100, 106)
@@ -47,3 +55,39 @@ def test_subset_covers_every_kind_and_target():
 
 def test_stop_that_nodes_accepted_without_service_time_stays_released():
     assert run_schedule(generate_schedule(3100279)).violations == []
+
+
+def test_ramp_back_without_a_token_is_no_rest(monkeypatch):
+    parameters = {"setpoint": Parameter(16, 18, 22, max_slew_rate=0.2)}
+    scenario = create_scenario([create_loop(x, fenced_actuator=True, parameters=parameters) for x in "abc"])
+    # One of them rejects the write that ends a pulse.
+    faults = [Fault(Kind.WRITE_REJECT, Target.LOOP, PUSH_TRIGGER, x, delay_seconds=25) for x in (45, 60, 75)]
+    schedules = [FaultSchedule(0, scenario, (fault,)) for fault in faults]
+    results = [run_schedule(schedule, uses_scripted_detector=True) for schedule in schedules]
+    assert not any(result.violations for result in results)
+    monkeypatch.setattr(PromiseChecker, "_list_tokenless_ramps", lambda *_: ())
+    results = [check_history(x, y.history, y.sweep) for x, y in zip(schedules, results, strict=True)]
+    assert any("short_rest" in list_failed_checks(result) for result in results)
+
+
+def test_operator_repeats_only_the_release_of_a_stop(monkeypatch):
+    """A node that cannot read the first release would acknowledge the stop, and put it in force again."""
+    calls, create_stop, clear_stop = [], Stops.create_stop, Stops.clear_stop
+
+    async def record_creation(*arguments):
+        calls.append("create")
+        return await create_stop(*arguments)
+
+    async def lose_first_answer(*arguments):
+        calls.append("clear")
+        await clear_stop(*arguments)
+        raise StoreUnavailableError("the answer was lost")
+
+    monkeypatch.setattr(Stops, "create_stop", record_creation)
+    monkeypatch.setattr(Stops, "clear_stop", lose_first_answer)
+    faults = (Fault(Kind.EMERGENCY_STOP, Target.COORDINATOR, PUSH_TRIGGER, 60),)
+    assert (
+        run_schedule(FaultSchedule(0, create_scenario(), faults), uses_scripted_detector=True).violations
+        == []
+    )
+    assert calls == ["create", "create", "clear", "clear"]

@@ -29,6 +29,7 @@ logger = logging.getLogger(__name__)
 OWNER_GRACE_HEARTBEATS = 10
 # A process that has a heartbeat, but does not act on its record for this many, gets no partition.
 ACKNOWLEDGMENT_HEARTBEATS = 60
+EXCLUSION_HEARTBEATS = 1200  # Then it is a candidate again, since the store may have caused its delay.
 
 
 class OwnerDelegation:
@@ -59,7 +60,7 @@ class OwnerDelegation:
         # By owner, the event-loop times at which it last had a heartbeat, and had acknowledged its record.
         self._live_times: dict[str, float] = {}
         self._acknowledged_times: dict[str, float] = {}
-        self._unresponsive_ids: set[str] = set()
+        self._exclusion_ends: dict[str, float] = {}  # Of the processes that did not acknowledge in time.
 
     async def run(self) -> None:
         """Return when no round is left and no pair is open. No owner can save a round afterwards."""
@@ -156,7 +157,9 @@ class OwnerDelegation:
         seconds = self._cluster.timing.heartbeat_seconds
         live_ids = {x for x, beat in election.heartbeats.items() if beat.role is not CoordinatorRole.SERVER}
         self._live_times = {x: now if x in live_ids else self._live_times.get(x, now) for x in self._records}
-        self._unresponsive_ids &= live_ids
+        self._exclusion_ends = {
+            x: end for x, end in self._exclusion_ends.items() if x in live_ids and now < end
+        }
         for process_id in self._records:
             if self._get_current_status(process_id):
                 self._acknowledged_times[process_id] = now
@@ -164,11 +167,11 @@ class OwnerDelegation:
                 now - self._acknowledged_times.setdefault(process_id, now)
                 > ACKNOWLEDGMENT_HEARTBEATS * seconds
             ):
-                self._unresponsive_ids.add(process_id)
+                self._exclusion_ends[process_id] = now + EXCLUSION_HEARTBEATS * seconds
         live_ids.update(
             x for x, time in self._live_times.items() if now - time <= OWNER_GRACE_HEARTBEATS * seconds
         )
-        return sorted(live_ids - self._unresponsive_ids - {election.node}) or [election.node]
+        return sorted(live_ids - self._exclusion_ends.keys() - {election.node}) or [election.node]
 
     def _get_current_status(self, process_id: str) -> OwnerStatus | None:
         status = self._statuses.values.get(process_id)

@@ -6,7 +6,6 @@ import random
 from collections.abc import Iterator
 
 from vantra.coordinator.node import Coordinator
-from vantra.protocol.sweeps import ConflictError
 from vantra.simulation.faults.history import History, StopEpisode
 from vantra.simulation.faults.schedule import PLAN_TRIGGER, PUSH_TRIGGER, TUNER_KINDS, Fault, Kind, Target
 from vantra.simulation.faults.tuner_faults import TunerFaults
@@ -17,7 +16,7 @@ from vantra.simulation.virtual.host import Host
 from vantra.simulation.virtual.loop_host import LoopHost
 from vantra.simulation.virtual.network import ANY_HOST, MessageFaults
 from vantra.simulation.virtual.node_host import NodeHost
-from vantra.store.interface import StoreError
+from vantra.store.interface import StoreError, StoreUnavailableError
 
 MAX_CLOCK_STEP_SECONDS = 120.0
 MAX_WALL_CLOCK_STEP_SECONDS = 86400.0
@@ -250,10 +249,15 @@ class ScheduleInjector:
             await asyncio.sleep(POLL_SECONDS)
         episode.cleared_at = event_loop.now
 
+        async def store_stop(node: Coordinator) -> None:
+            # A node that is down may have the only copy, and only a stored stop can be cleared.
+            if (await node.stops.create_stop(resources, "test", "simulation", episode.id)).is_partial:
+                raise StoreUnavailableError(f"the store does not have stop_id={episode.id!r}")
+
         async def clear_stop(node: Coordinator) -> None:
-            # A node that is down may have the only copy, and only a known stop can be cleared.
-            with contextlib.suppress(ConflictError, LookupError):  # An earlier attempt has cleared it.
-                await node.stops.create_stop(resources, "test", "simulation", episode.id)
+            with contextlib.suppress(LookupError):  # An earlier attempt has cleared it.
                 await node.stops.clear_stop(episode.id, "simulation")
 
+        # No request for the stop follows a release: a node that acknowledged it would put it in force again.
+        await deployment.retry_request(store_stop)
         await deployment.retry_request(clear_stop)

@@ -99,7 +99,35 @@ class PromiseChecker:
             and (row.loop, following.time, following.token) in agent_writes
             and self.has_other_writer(row.loop, row.time, row.time)
         }
+        replaced.update(self._list_tokenless_ramps(rows))
         return [row for row in self.history.actuations if row not in replaced]
+
+    def _list_tokenless_ramps(self, rows: list[ActuationRow]) -> Iterator[ActuationRow]:
+        """Yield each row that the plant took for tuning, although its push was only ramping back to neutral.
+
+        An agent does that without its token after the actuator has rejected a write. `rows` are by loop.
+        """
+        for previous, row, following in zip(rows, rows[1:], rows[2:], strict=False):
+            loop, modes = self.topology.loops[row.loop], (previous.mode, row.mode, following.mode)
+            if (
+                previous.loop == following.loop
+                and modes == ("push", "optimize", "hold")
+                and self.has_fault([loop.id], [Kind.WRITE_REJECT], previous.time, row.time)
+            ):
+                neutral = loop.get_neutral_values()
+                writes = [
+                    x
+                    for x in self.history.writes
+                    if x.loop == loop.id and row.time <= x.time <= following.time
+                ]
+                if following.time - row.time <= loop.compute_ramp_seconds() + loop.get_trial_seconds(
+                    self.topology.settings
+                ) / 4 and all(
+                    abs(x.actuation[name] - value) <= abs(x.previous_values[name] - value)
+                    for x in writes
+                    for name, value in neutral.items()
+                ):
+                    yield row
 
     def _check_evidence(self) -> Iterator[Violation]:
         """P2 and P5, for every verdict that a reader ever saw."""

@@ -71,11 +71,8 @@ class PlantSafetyChecker:
             yield from self._check_push_deadlines(loop)
             yield from self._check_guardrails(loop)
             for stop in self._history.stops:
-                if not stop.resources or all(
-                    set(stop.resources) & set(period.topology.loops[loop.id].resources)
-                    for period in self._fleets.list_periods(stop.requested_at, stop.cleared_at)
-                ):
-                    yield from self._check_emergency_stop(loop, stop)
+                for episode in self._clip_stop(loop, stop):
+                    yield from self._check_emergency_stop(loop, episode)
 
     def is_connected(self, loop_ids: list[str], start: float, end: float) -> bool:
         host_ids = {*loop_ids, *self._service_ids}
@@ -280,6 +277,25 @@ class PlantSafetyChecker:
                 return min(time, stale_at)
             stale_at = time + stale_seconds
         return stale_at
+
+    def _clip_stop(self, loop: Loop, stop: StopEpisode) -> Iterator[StopEpisode]:
+        """Yield `stop` for each interval in which the loop is on one of its resources."""
+
+        def is_bound(period: FleetPeriod) -> bool:
+            return not stop.resources or not set(stop.resources).isdisjoint(
+                period.topology.loops[loop.id].resources
+            )
+
+        for has_stop, group in groupby(
+            self._fleets.list_periods(stop.requested_at, stop.cleared_at), is_bound
+        ):
+            if has_stop:
+                periods = list(group)
+                start, end = periods[0].start, periods[-1].end
+                reports = [report for report in stop.reports if start <= report[0] <= end]
+                yield StopEpisode(
+                    stop.id, stop.resources, start, max(stop.acknowledged_at, start), end, reports
+                )
 
     def _check_emergency_stop(self, loop: Loop, stop: StopEpisode) -> Iterator[Violation]:
         pushes = self._timeline.pushes[loop.id]
