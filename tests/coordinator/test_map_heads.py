@@ -3,15 +3,20 @@
 import asyncio
 from itertools import pairwise
 
+import pytest
+
 from tests.agent.harness import use_virtual_time
-from vantra.coordinator.maps.heads import MIN_INTERVAL_SECONDS, HeadReader
+from vantra.coordinator.maps.heads import BACKLOG_INTERVAL_SECONDS, MIN_INTERVAL_SECONDS, HeadReader
 from vantra.store.memory import MemoryStore
 
 TOLERANCE_SECONDS = 1e-6
 
 
+@pytest.mark.parametrize(
+    ("has_backlog", "interval_seconds"), [(False, MIN_INTERVAL_SECONDS), (True, BACKLOG_INTERVAL_SECONDS)]
+)
 @use_virtual_time
-async def test_requests_are_evenly_spaced_so_a_read_waits_at_most_one_interval():
+async def test_requests_are_evenly_spaced_so_a_read_waits_at_most_one_interval(has_backlog, interval_seconds):
     get_time, request_times = asyncio.get_running_loop().time, []
 
     class RecordingStore(MemoryStore):
@@ -26,8 +31,8 @@ async def test_requests_are_evenly_spaced_so_a_read_waits_at_most_one_interval()
         return get_time() - started_at
 
     reader = HeadReader(RecordingStore())
-    task = asyncio.create_task(reader.run())
-    latencies = await asyncio.gather(*(measure_read(index * MIN_INTERVAL_SECONDS / 7) for index in range(50)))
+    task = asyncio.create_task(reader.run(lambda: has_backlog))
+    latencies = await asyncio.gather(*(measure_read(index * interval_seconds / 7) for index in range(50)))
     task.cancel()
-    assert max(latencies) <= MIN_INTERVAL_SECONDS + TOLERANCE_SECONDS
-    assert min(b - a for a, b in pairwise(request_times)) >= MIN_INTERVAL_SECONDS - TOLERANCE_SECONDS
+    assert max(latencies) <= interval_seconds + TOLERANCE_SECONDS
+    assert min(b - a for a, b in pairwise(request_times)) >= interval_seconds - TOLERANCE_SECONDS

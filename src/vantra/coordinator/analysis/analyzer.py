@@ -33,7 +33,7 @@ MAX_CONCURRENT_ANALYSES = 16 * BATCH_SIZE
 # In a large fleet, analyses start together at this interval of event-loop time, so that they share requests.
 BATCH_INTERVAL_SECONDS = 0.25
 # With this many analyses queued, saves wait for that interval too. Results from many nodes arrive singly.
-MIN_BACKLOG_FOR_SAVE_DELAY = 3 * BATCH_SIZE
+MIN_BACKLOG_COUNT = 3 * BATCH_SIZE
 
 
 def _count_loops(active_round: ActiveRound) -> int:
@@ -65,6 +65,9 @@ class Analyzer:
         async with asyncio.TaskGroup() as group:
             for service in (self._store, self._detectors, self._backlog):
                 group.create_task(service.run())
+
+    def has_backlog(self) -> bool:
+        return self._backlog.item_count >= MIN_BACKLOG_COUNT
 
     async def analyze_hold(
         self, active_round: ActiveRound, packed: PackedObservation, context: HoldContext, report: HoldReport
@@ -133,7 +136,7 @@ class Analyzer:
         void_counts = Counter(x for name, x in result.analysis.voids.items() if name in completed_ids)
         put = build_report_put(round_id, loop_id, replace(report, void_counts=void_counts))
         started_at = get_time()
-        if self._backlog.item_count >= MIN_BACKLOG_FOR_SAVE_DELAY:
+        if self.has_backlog():
             await self._save_timer.wait_for_batch(BATCH_INTERVAL_SECONDS)
         if not await self._retry(
             partial(receivers.commit_write, write, stored.revision, [round_guard], [put])

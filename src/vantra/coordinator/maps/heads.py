@@ -1,6 +1,7 @@
 """One linearizable read of the map's head keys, shared by concurrent queries."""
 
 import asyncio
+from collections.abc import Callable
 
 from vantra.store.fleets import FLEET_HEAD_KEY
 from vantra.store.interface import Entry, Store, StoreError
@@ -10,6 +11,8 @@ from vantra.store.receivers import COUPLING_HEAD_KEY
 # With one request at a time, most queries would wait for an earlier request as well as their own.
 MAX_CONCURRENT_REQUESTS = 2
 MIN_INTERVAL_SECONDS = 0.015  # Between the starts of any two requests.
+# The same while analyses are queued. Saves have priority over reads, and the two compete for etcd and cores.
+BACKLOG_INTERVAL_SECONDS = 0.06
 
 
 class HeadReader:
@@ -20,20 +23,21 @@ class HeadReader:
         self._waiters: list[asyncio.Future[list[Entry | None] | StoreError]] = []
         self._has_waiters = asyncio.Event()
 
-    async def run(self) -> None:
+    async def run(self, has_backlog: Callable[[], bool] = lambda: False) -> None:
         start_lock = asyncio.Lock()
         async with asyncio.TaskGroup() as group:
             for _ in range(MAX_CONCURRENT_REQUESTS):
-                group.create_task(self._serve_waiters(start_lock))
+                group.create_task(self._serve_waiters(start_lock, has_backlog))
 
-    async def _serve_waiters(self, start_lock: asyncio.Lock) -> None:
+    async def _serve_waiters(self, start_lock: asyncio.Lock, has_backlog: Callable[[], bool]) -> None:
         while True:
             await start_lock.acquire()
             while not self._waiters:
                 self._has_waiters.clear()
                 await self._has_waiters.wait()
             waiters, self._waiters = self._waiters, []
-            asyncio.get_running_loop().call_later(MIN_INTERVAL_SECONDS, start_lock.release)
+            interval_seconds = BACKLOG_INTERVAL_SECONDS if has_backlog() else MIN_INTERVAL_SECONDS
+            asyncio.get_running_loop().call_later(interval_seconds, start_lock.release)
             outcome: list[Entry | None] | StoreError
             try:
                 outcome = await self._store.get_many([FLEET_HEAD_KEY, COUPLING_HEAD_KEY])
