@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from vantra.coordinator.analysis.hold_inputs import encode_inputs
 from vantra.coordinator.analysis.packed_observation import pack_observation
-from vantra.coordinator.analysis.process import AnalysisProcess, Priority, select_process
+from vantra.coordinator.analysis.process import NICENESS, AnalysisProcess, select_process
 from vantra.coordinator.analysis.trial_logs import EncodedTrialLogs, encode_trial_log
 from vantra.detection.analysis import analyze_hold
 from vantra.fleet.model import Settings
@@ -140,16 +140,19 @@ async def test_analysis_process_drops_earlier_bounds_in_an_old_unit():
     assert couplings and not any(verdict.earlier_bounds for verdict in couplings)
 
 
-async def test_analysis_process_without_cpu_time_is_replaced_at_a_higher_priority():
+async def test_analysis_process_has_a_low_priority_and_is_replaced_without_cpu_time(monkeypatch):
     analyzer = AnalysisProcess()
     try:
         assert await analyzer.analyze_holds([]) == []
-        analyzer.priority, starved_process = Priority.IDLE, analyzer.child.process
-        os.kill(starved_process.pid, signal.SIGSTOP)
+        stopped_process = analyzer.child.process
+        assert os.getpriority(os.PRIO_PROCESS, stopped_process.pid) == min(os.nice(0) + NICENESS, 19)
+        os.kill(stopped_process.pid, signal.SIGSTOP)
+        with monkeypatch.context() as patch:
+            patch.setattr("vantra.coordinator.analysis.process.BATCH_TIMEOUT_SECONDS", 0.1)
+            await analyzer.analyze_holds([])
+        assert stopped_process.exitcode == -signal.SIGKILL
         assert await analyzer.analyze_holds([]) == []
-        assert starved_process.exitcode == -signal.SIGKILL
-        assert analyzer.child.process.is_alive()  # The replacement has got the batch.
-        assert analyzer.priority is Priority.NICE
+        assert analyzer.child.process.is_alive()
     finally:
         await analyzer.close()
 

@@ -45,7 +45,7 @@ from vantra.api.routing import MemberProbe, Services
 from vantra.api.settings import ServerSettings, TlsFiles
 from vantra.api.stop_forwarder import StopForwarder
 from vantra.clock import MonotonicClock
-from vantra.coordinator.analysis.process import PROCESSES_PER_WORKER, AnalysisProcess, Priority
+from vantra.coordinator.analysis.process import PROCESSES_PER_WORKER, AnalysisProcess
 from vantra.coordinator.child_process import hide_main_module
 from vantra.coordinator.maps.loop_activity import LoopActivity
 from vantra.coordinator.membership.election import CoordinatorRole
@@ -175,7 +175,7 @@ def _create_services(
         random.Random(),
         get_unix_time=time.time,
         run_blocking=asyncio.to_thread,
-        analysis_processes=[AnalysisProcess(Priority.IDLE) for _ in range(PROCESSES_PER_WORKER)],
+        analysis_processes=[AnalysisProcess() for _ in range(PROCESSES_PER_WORKER)],
         stop_storage=DirectoryStopStorage(state_directory / "stops"),
         clock_domain=_read_clock_domain(settings),
         role=settings.role,

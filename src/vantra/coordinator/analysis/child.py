@@ -4,11 +4,9 @@ import asyncio
 import gc
 import multiprocessing
 import os
-import sys
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from enum import StrEnum
 from multiprocessing.connection import Connection
 
 import msgspec
@@ -23,7 +21,6 @@ from vantra.store.receiver_recovery import restart_recovered_pairs
 from vantra.store.receiver_states import EncodedState, decode_state
 from vantra.store.receivers import ReceiverWrite, prepare_write
 
-NICENESS = 10
 # Freeing a block of this size raises glibc's dynamic mmap threshold to it, and its trim threshold to twice
 # that. The detector's temporary arrays then reuse the heap instead of causing page faults. See mallopt(3).
 MMAP_THRESHOLD_BYTES = 16 * 2**20
@@ -53,27 +50,21 @@ def analyze_stored_hold(
     return EncodedAnalysis(write, analysis.voids, len(analysis.new_verdicts))
 
 
-class Priority(StrEnum):
-    NICE = "nice"
-    # Linux preempts such a process at once. Behind a nice one, a worker or etcd may wait for a time slice.
-    IDLE = "idle"
-
-
 class AnalysisChild:
     """Calls raise `OSError` or `EOFError` if the child has exited."""
 
-    def __init__(self, priority: Priority | None, *, may_fork: bool = False) -> None:
+    def __init__(self, niceness: int, *, may_fork: bool = False) -> None:
         """A server must not set `may_fork`, because the child would keep its sockets open."""
         process_type = multiprocessing.Process if may_fork else multiprocessing.get_context("spawn").Process
         self._connection, child_connection = multiprocessing.Pipe()
         self.has_answered = False
         self._send_lock, self._receive_lock = asyncio.Lock(), asyncio.Lock()
         self._threads = ThreadPoolExecutor(2)  # Its own, because they block for whole batches.
-        self.process = process_type(target=_serve_requests, args=(child_connection, priority), daemon=True)
+        self.process = process_type(target=_serve_requests, args=(child_connection,), daemon=True)
         with child_connection:
             self.process.start()
-        if priority and self.process.pid:  # At once, because its imports take seconds of CPU time.
-            os.setpriority(os.PRIO_PROCESS, self.process.pid, os.nice(0) + NICENESS)
+        if niceness and self.process.pid:  # At once, because its imports take seconds of CPU time.
+            os.setpriority(os.PRIO_PROCESS, self.process.pid, os.nice(0) + niceness)
 
     def send_batch(self, batch: Sequence[AnalysisArguments]) -> None:
         self._connection.send_bytes(msgspec.msgpack.encode(batch))
@@ -100,12 +91,6 @@ class AnalysisChild:
         self.process.join()
 
 
-def _set_scheduling_policy(priority: Priority | None) -> None:
-    if priority is Priority.IDLE and sys.platform == "linux":
-        with suppress(OSError):  # A sandbox may forbid it.
-            os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
-
-
 def _receive_requests(connection: Connection) -> Iterator[bytes]:
     with suppress(EOFError, ConnectionError):
         while True:
@@ -119,15 +104,13 @@ def _run_job(state: EncodedState, inputs: HoldInputs) -> EncodedAnalysis | None:
         return None
 
 
-def _serve_requests(connection: Connection, priority: Priority | None) -> None:
+def _serve_requests(connection: Connection) -> None:
     bind_to_parent()
     threadpool_limits(1)
     compile_detector()
     bytes(MMAP_THRESHOLD_BYTES)
     gc.freeze()
     gc.set_threshold(100_000)  # An analysis leaves few reference cycles.
-    for index, data in enumerate(_receive_requests(connection)):
-        if index == 1:  # The parent checks for starvation only after the first answer.
-            _set_scheduling_policy(priority)
+    for data in _receive_requests(connection):
         batch = msgspec.msgpack.decode(data, type=list[AnalysisArguments])
         connection.send_bytes(msgspec.msgpack.encode([_run_job(*arguments) for arguments in batch]))

@@ -30,7 +30,7 @@ class AnalysisPool:
 
     def __init__(self, child_count: int) -> None:
         # Started at once, so that the children load the detector while the agents connect.
-        self._children = [AnalysisChild(None, may_fork=True) for _ in range(child_count)]
+        self._children = [AnalysisChild(0, may_fork=True) for _ in range(child_count)]
         self._idle_children = list(self._children)  # A stack, whose top has the warmest CPU cache.
         self._batches: dict[int, tuple[AnalysisChild, list[AnalysisJob]]] = {}  # By the child's descriptor.
         self._poller = select.poll()
