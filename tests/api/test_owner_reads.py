@@ -49,6 +49,8 @@ QUERIES = {
     "/v1/resource": [{"id": "chw"}, {"id": "private-feed"}],
     "/v1/search": [{"query": "i"}, {"query": "storage"}],
     "/v1/sweep": [{"id": 1}],
+    "/v1/investigation": [{"id": 1}],
+    "/v1/findings": [{}, {"loop": "b"}, {"receiver": "b"}],
     "/v1/diagnosis": [{"sender": "b"}],
     "/v1/export": [
         {"format": export_format, **options}

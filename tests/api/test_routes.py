@@ -206,7 +206,7 @@ async def test_responses_match_the_openapi_document(server):
             item_id = {"/v1/resource": "chw", "/v1/sweep": 1}.get(path, "b")
             values = {"sender": "a", "receiver": "b", "since": 1, "query": "c", "id": item_id}
             query = {x["name"]: values[x["name"]] for x in operation.get("parameters", ()) if x["required"]}
-            if path == "/v1/sweeps/cost":  # No sweep completes without agents.
+            if path in ("/v1/sweeps/cost", "/v1/investigation"):  # Neither exists without agents.
                 continue
             response = await server.operator.get(path, **query)
             validate_instance(response, schema | {"components": document["components"]})

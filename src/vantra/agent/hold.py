@@ -31,7 +31,7 @@ from vantra.agent.sampling import Sample, SampleLog
 from vantra.agent.sender import Sender
 from vantra.agent.tuner_state import CLOCK_RATE_MARGIN, TunerState
 from vantra.protocol.records import Observation, VoidReason
-from vantra.protocol.rounds import Experiment, Hold
+from vantra.protocol.rounds import Experiment, Hold, HoldPosition
 
 MAX_ENTRY_FAILURE_COUNT = 4
 # If the actuator keeps failing, the tuner resumes after this many call timeouts.
@@ -97,6 +97,21 @@ class LocalHold:
         self._exit_started_at = math.inf
         self._has_emergency_stop = False
         self._is_cancelled = False
+        # Of the guardrail readings before the takeover, the violations less the others. None without any.
+        self._violation_balance: int | None = None
+
+    @property
+    def awaits_guardrail_readings(self) -> bool:
+        return self.plan.position is HoldPosition.CURRENT and self.phase is HoldPhase.SCHEDULED
+
+    @property
+    def tolerates_violation(self) -> bool:
+        """Whether the loop stays where it is, and was mostly beyond a guardrail while its tuner ran."""
+        return self._violation_balance is not None and self._violation_balance >= 0
+
+    def record_guardrail_reading(self, *, is_violated: bool) -> None:
+        if self.awaits_guardrail_readings:
+            self._violation_balance = (self._violation_balance or 0) + (1 if is_violated else -1)
 
     @property
     def blocks_trials(self) -> bool:
@@ -234,7 +249,8 @@ class LocalHold:
             if context.poll_pending_call(self._call):
                 return
         # With the fleet's neutral outside its owner's limits, a sender skips its pushes and only receives.
-        if not self.experiments or configuration.owner_limits.find_violation(
+        requires_neutral = self.experiments or self.plan.position is HoldPosition.NEUTRAL
+        if not requires_neutral or configuration.owner_limits.find_violation(
             configuration.loop.get_neutral_values()
         ):
             self._hold_values = context.resolution.round_values(
@@ -338,6 +354,8 @@ class LocalHold:
                 actuator.position.changed_at, tuner.get_last_write_time(context)
             )
             restore_values = tuner.compute_values(context) if tuner.values else None
+            if restore_values and not self._hold_values and self.plan.position is HoldPosition.CURRENT:
+                self._loop = configuration.center_loop(restore_values)
             if restore_values and self._hold_values and configuration.ramp_seconds:
                 self._shorten_ramp(restore_values)
             neutral = self._loop.get_neutral_values()

@@ -468,7 +468,9 @@ class AgentMachine:
         self.has_changed |= violation is not None
         if violation or self._monitor_origin is not None:
             self._guardrail_reports.send_reading(violations, sample.time)
-        if violation is None:
+        if self.holds and not (violation and math.isnan(violation.value)):
+            self.holds[0].record_guardrail_reading(is_violated=violation is not None)
+        if violation is None or (self.holds and self.holds[0].tolerates_violation):
             self._violated_since = math.inf
         elif not math.isnan(violation.value):
             self._violated_since = min(self._violated_since, context.now)
@@ -578,7 +580,8 @@ class AgentMachine:
         context = self.context
         can_monitor = context.configuration.guardrails and context.clock.is_known
         # From the assignment on, because the sender's node may disagree on when a push starts.
-        if not (can_monitor and self.neighbors.poll_unfinished_push()):
+        is_awaited = bool(self.holds) and self.holds[0].awaits_guardrail_readings
+        if not (can_monitor and (self.neighbors.poll_unfinished_push() or is_awaited)):
             self._monitor_origin = None
         elif self._monitor_origin is None:
             self._monitor_origin = context.service_time

@@ -13,6 +13,7 @@ from vantra.fleet.topology import Topology
 from vantra.fleet.visibility import Visibility
 from vantra.protocol.diagnoses import DiagnosisRequest, DiagnosisView, HarmRow, LimitRow, ParameterLimit
 from vantra.protocol.fleets import PendingChanges
+from vantra.protocol.investigations import Finding
 from vantra.protocol.sweeps import MeasuredSweep, PairScope, Sweep
 
 _Limit = TypeVar("_Limit", bound=ParameterLimit)
@@ -103,6 +104,19 @@ class Redactor:
             for x in rows
             if self.covers_pair(x.sender, x.receiver)
         ]
+
+    def redact_finding(self, finding: Finding) -> Finding | None:
+        """Of another owner's receiver, keep what concerns the covered senders."""
+        if not (senders := tuple(self.select_loops(finding.senders))):
+            return None
+        return replace(
+            finding,
+            senders=senders,
+            sender_values=self.select_values(finding.sender_values),
+            receiver_values={},
+            trains=tuple(x for x in finding.trains if x.sender in senders),
+            unheld_loops=tuple(self.select_loops(finding.unheld_loops)),
+        )
 
     def redact_limit_rows(self, rows: list[LimitRow]) -> list[LimitRow]:
         return [

@@ -25,6 +25,7 @@ _COMMAND_MODULES = (
     "map",
     "export",
     "diagnoses",
+    "investigations",
     "safety",
 )
 # The matrices are small and the parallelism comes from processes, so BLAS threads only contend.

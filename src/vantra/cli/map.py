@@ -7,6 +7,7 @@ import typer
 
 from vantra.cli import map_output
 from vantra.cli.connection import Session, connect_command
+from vantra.cli.investigation_output import print_findings_section
 from vantra.protocol.verdicts import UndecidedReason
 from vantra.protocol.views import PairStatus
 
@@ -52,6 +53,12 @@ async def list_couplings(
     )
     session.print_result(page, lambda _: map_output.print_couplings(page, resource))
     await _print_coverage(session, sweep, loop or sender or receiver, resource)
+    await _print_findings(session, sweep, loop=loop or sender, receiver=receiver, resource=resource)
+
+
+async def _print_findings(session: Session, sweep: int | None, **query: str | None) -> None:
+    if not (session.is_json or sweep):
+        print_findings_section(await session.client.get("/v1/findings", **query))
 
 
 async def _print_coverage(
@@ -79,6 +86,7 @@ async def show_pair(session: Session, sender: str, receiver: str, sweep: SweepOp
     pair = await session.client.get("/v1/pair", sender=sender, receiver=receiver, sweep=sweep)
     status = await session.client.get("/v1/status")
     session.print_result(pair, lambda _: map_output.print_pair(pair, status["time"]))
+    await _print_findings(session, sweep, loop=pair["sender"], receiver=pair["receiver"])
 
 
 async def list_pairs(
@@ -99,6 +107,7 @@ async def list_pairs(
     )
     now = (await session.client.get("/v1/status"))["time"]
     session.print_result(page, lambda _: map_output.print_pair_page(page, now))
+    await _print_findings(session, sweep, loop=loop, resource=resource)
 
 
 async def list_suspects(
@@ -118,12 +127,14 @@ async def show_loop(session: Session, loop: str, sweep: SweepOption = None) -> N
     result["couplings"] = await session.client.get("/v1/loop/couplings", id=loop, sweep=sweep)
     now = (await session.client.get("/v1/status"))["time"]
     session.print_result(result, lambda _: map_output.print_loop(result, now))
+    await _print_findings(session, sweep, loop=result["loop"]["id"])
 
 
 async def show_resource(session: Session, resource: str, sweep: SweepOption = None) -> None:
     """Show the matrix of all pairs on a resource."""
     matrix = await session.client.get("/v1/resource", id=resource, sweep=sweep)
     session.print_result(matrix, map_output.print_matrix)
+    await _print_findings(session, sweep, resource=resource)
 
 
 async def search_fleet(

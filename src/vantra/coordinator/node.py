@@ -19,6 +19,8 @@ from vantra.coordinator.diagnosis.service import DiagnosisService
 from vantra.coordinator.diagnosis.work import DiagnosisWork
 from vantra.coordinator.fleet_registry import FleetRegistry
 from vantra.coordinator.full_store import free_space_periodically
+from vantra.coordinator.investigations.runner import run_investigations
+from vantra.coordinator.investigations.service import InvestigationService
 from vantra.coordinator.maintenance import Maintenance
 from vantra.coordinator.maps.reader import MapReader
 from vantra.coordinator.maps.snapshots import MapSnapshots
@@ -32,6 +34,7 @@ from vantra.coordinator.membership.service_clock import ServiceClock
 from vantra.coordinator.membership.wall_clock_vote import WallClockVote
 from vantra.coordinator.owner_requests import OwnerRequests
 from vantra.coordinator.plans import Plans
+from vantra.coordinator.priority_claims import PriorityClaims
 from vantra.coordinator.replication.members import Members
 from vantra.coordinator.replication.peers import Peers, PeerTransport, SingleNodeTransport
 from vantra.coordinator.replication.reconciliation import Reconciler
@@ -157,6 +160,10 @@ class Coordinator:
         self._recommendations = Recommendations(store, self.snapshots, service_clock, self.tasks)
         plans = Plans(self.fleets, self.rounds, self.election)
         self.presence = Presence(control_store, self.election, timing)
+        self.priority_claims = PriorityClaims(store)
+        self.investigations = InvestigationService(
+            store, self.fleets, self.maps, self.presence, service_clock, self.audit
+        )
         self.faults = LoopFaults(store, self.presence, service_clock, timing)
         self._incarnations = Incarnations(store, self.presence, service_clock, self.tasks, timing)
         self.quarantines = Quarantines(store, lambda: plans.topology, self.audit, service_clock)
@@ -328,6 +335,7 @@ class Coordinator:
                     self.stops,
                     self.quarantines,
                     self.amplitudes,
+                    self.priority_claims.mirror,
                     self.faults,
                     self._incarnations,
                     self._guardrails,
@@ -381,7 +389,10 @@ class Coordinator:
         return DiagnosisWork(self, self.diagnoses, amplitudes, fence)
 
     async def drive_sweeps(self, leadership: Leadership) -> None:
-        await SweepDriver(self, self._rng).run(leadership)
+        run_priority_work = partial(
+            run_investigations, self, self.investigations, leadership.fence, self._rng
+        )
+        await SweepDriver(self, self._rng).run(leadership, run_priority_work)
 
     async def _lead_cluster(self, leadership: Leadership) -> None:
         await self.wait_until_ready()

@@ -16,6 +16,7 @@ from vantra.coordinator.membership.loop_faults import FAULT_PREFIX, UNREGISTERED
 from vantra.coordinator.safety.incarnations import INCARNATION_PREFIX
 from vantra.coordinator.safety.stop_records import CLEARED_PREFIX, CONFIRMED_PREFIX, COPY_PREFIX
 from vantra.store.interface import MAX_TRANSACTION_OPERATIONS, Delete, Store, StoreError
+from vantra.store.investigations import FINDINGS_PREFIX
 from vantra.store.mirror import iterate_pages
 
 # The names for which the API has issued credentials. The value is the owner of the last one, if any.
@@ -63,7 +64,7 @@ async def prune_records(store: Store, limits: RetentionLimits) -> None:
 
 
 async def prune_loop_records(store: Store, loop_ids: Container[str]) -> None:
-    for prefix in (FAULT_PREFIX, INCARNATION_PREFIX):
+    for prefix in (FAULT_PREFIX, INCARNATION_PREFIX, FINDINGS_PREFIX):
         async for page in iterate_pages(store, prefix):
             await _delete_keys(
                 store, [x.key for x in page.entries if x.key.removeprefix(prefix) not in loop_ids]

@@ -8,10 +8,11 @@ from msgspec.structs import replace
 
 from vantra.fleet.compatibility import is_harmless_edit
 from vantra.fleet.model import Loop
+from vantra.fleet.patch import FleetPatch
 from vantra.fleet.topology import Topology
 from vantra.protocol.alignment import AlignedTrain
 from vantra.protocol.messages import Assignment
-from vantra.protocol.rounds import Experiment, RoundPlan
+from vantra.protocol.rounds import Experiment, HoldPosition, RoundPlan
 
 # A trial log starts this many of the receiver's trials before its hold, since earlier trials still act on it.
 REPORT_LEAD_TRIALS = 40
@@ -32,10 +33,27 @@ def _compute_report_windows(topology: Topology, plan: RoundPlan) -> dict[str, tu
     return windows
 
 
+def _add_undeclared_paths(topology: Topology, plan: RoundPlan) -> Topology:
+    """Put an investigation's senders on its receiver's resources, unless they reach all of its channels.
+
+    Their leases then lock the resources of both loops, and the guardrails and stops on both end their pushes.
+    """
+    if not (plan.is_investigation and plan.experiments):
+        return topology
+    receiver = topology.loops[next(x.loop for x in plan.holds if x.position is HoldPosition.CURRENT)]
+    loops: dict[str, Loop | None] = {
+        sender.id: replace(sender, resources=tuple(dict.fromkeys(sender.resources + receiver.resources)))
+        for sender in (topology.loops[x.sender] for x in plan.experiments)
+        if any(set(sender.resources).isdisjoint(receiver.get_channel_resources(x)) for x in receiver.channels)
+    }
+    return topology.apply_patch(FleetPatch(loops), sorts_loops=False) if loops else topology
+
+
 class RoundIndex:
     def __init__(self, topology: Topology, plan: RoundPlan) -> None:
         """`topology` is the fleet version for which `plan` was made."""
-        self.topology = topology
+        self._declared_loops = topology.loops
+        self.topology = topology = _add_undeclared_paths(topology, plan)
         self.plan = plan
         self.holds = {hold.loop: hold for hold in plan.holds}
         self.experiments = {experiment.id: experiment for experiment in plan.experiments}
@@ -98,7 +116,7 @@ class RoundIndex:
         `current` is its configuration in force. A loop that has joined or changed since the plan only learns
         when its neighbors push, so that it watches its guardrails then.
         """
-        planned = self.topology.loops.get(loop_id)
+        planned = self._declared_loops.get(loop_id)
         if (loop := current or planned) is None:
             return None
         is_planned = planned is not None and is_harmless_edit(planned, loop)

@@ -62,6 +62,10 @@ _TEXTS = {
         "One of its loops changed too often during the sweep.",
         "Retest it once the loop's configuration is final.",
     ),
+    "investigation": (
+        "An investigation had priority on its resources.",
+        "Wait for the investigation to end, or cancel it.",
+    ),
 }
 REASON_DESCRIPTIONS = {reason: ReasonDescription(*_TEXTS[reason]) for reason in UndecidedReason}
 # A pair with one of these lacked only time, so it keeps its evidence for the next sweep.
@@ -75,5 +79,6 @@ UNFINISHED_REASONS = frozenset(
         UndecidedReason.BLACKOUT,
         UndecidedReason.EMERGENCY_STOP,
         UndecidedReason.QUARANTINED,
+        UndecidedReason.INVESTIGATION,
     }
 )

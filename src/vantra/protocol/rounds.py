@@ -33,6 +33,14 @@ class HoldRole(StrEnum):
     UNKNOWN = "unknown"
 
 
+class HoldPosition(StrEnum):
+    """Where a loop holds. An agent of release 0.4.0 always uses the default."""
+
+    DEFAULT = "default"  # At its owner's `hold_values` if it does not push, and otherwise at neutral.
+    NEUTRAL = "neutral"
+    CURRENT = "current"  # At `hold_values` if there are any, and otherwise at its tuner's last values.
+
+
 def compute_observation_timeout(settings: Settings) -> float:
     """Return how long after its hold a connected agent may submit an observation that others require."""
     seconds = OBSERVATION_TIMEOUT_REST_FRACTION * settings.min_rest_seconds
@@ -144,13 +152,14 @@ class Hold(msgspec.Struct, frozen=True, array_like=True):
     retested_senders: tuple[str, ...] = ()
     # By sender, the false-alarm budget that a new attempt among the `confirmations` spends.
     false_alarm_grants: dict[str, float] = {}
+    position: HoldPosition = HoldPosition.DEFAULT
 
 
 class RoundPlan(msgspec.Struct, frozen=True):
     """A timed plan with at most one hold per loop. Round ids increase across sweeps."""
 
     id: int
-    sweep_id: int
+    sweep_id: int  # Minus `priority_id` for work that goes ahead of the sweep.
     start: float
     end: float
     holds: tuple[Hold, ...]
@@ -160,5 +169,14 @@ class RoundPlan(msgspec.Struct, frozen=True):
     false_alarm_charge: float = 0.0
 
     @property
+    def priority_id(self) -> int:
+        """The id of the investigation, or 0 in a round of a sweep."""
+        return max(-self.sweep_id, 0)
+
+    @property
     def is_diagnosis(self) -> bool:
-        return bool(self.experiments and self.experiments[0].push_values)
+        return bool(self.experiments and self.experiments[0].push_values and not self.experiments[0].train)
+
+    @property
+    def is_investigation(self) -> bool:
+        return self.priority_id > 0 and not self.is_diagnosis

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from vantra.coordinator.analysis.analyzer import Analyzer
 from vantra.coordinator.analysis.hold_context import HoldContextReader
+from vantra.coordinator.analysis.investigation_recorder import is_investigated, save_investigation_hold
 from vantra.coordinator.analysis.outcomes import HoldReport
 from vantra.coordinator.analysis.pacing import AnalysisPacer
 from vantra.coordinator.analysis.packed_observation import PackedObservation, pack_observation
@@ -157,12 +158,18 @@ class ObservationRouter:
         report = HoldReport(held_seconds, header.abort_reason, {})
         reader, retry_seconds = state.reader, self._timing.retry_seconds
         await retry_store_errors(lambda: reader.publish_hold(header, self._writer), retry_seconds)
+        if header.abort_reason and is_investigated(active_round, loop_id):  # The other holds only serve it.
+            now = self._clock.get_time()
+            await retry_store_errors(lambda: feed.repository.cancel_round(round_id, now), retry_seconds)
         trial_logs = await retry_store_errors(lambda: state.trial_logs.read_logs(header), retry_seconds)
         if len(active_round.index.holds) >= LARGE_LOOP_COUNT:
             await state.pacer.wait_for_turn()
         context = await retry_store_errors(lambda: reader.read_context(header), retry_seconds)
         context = replace(context, trial_logs=trial_logs)
-        if active_round.index.plan.is_diagnosis:
+        if active_round.index.plan.is_investigation:
+            save_hold = partial(save_investigation_hold, self._store, active_round, packed.unpack())
+            await retry_store_errors(partial(save_hold, context, report), retry_seconds)
+        elif active_round.index.plan.is_diagnosis:
             guard = active_round.retained_guard
             fleet = await retry_store_errors(self._feed.fleets.load_current, retry_seconds)
             if _has_changed_pair(active_round.fleet, fleet, loop_id):

@@ -432,7 +432,7 @@ class Leases(Observable[[str]]):
         if not (loop and loop.min_dwell_seconds) or is_restore_lease(lease):
             return None
         return self._guardrails.find_revocation_reason(
-            loop.resources, lease.granted_at, lease.granted_at, is_granted=True
+            (*loop.resources, *lease.locks), lease.granted_at, lease.granted_at, is_granted=True
         )
 
     def _find_experiment(self, sender: str, experiment_id: str) -> Experiment | None:
@@ -473,7 +473,8 @@ class Leases(Observable[[str]]):
             topology.settings.trial_seconds, ALL_CLEAR_QUORUM_TIMEOUTS * timeout_seconds * self._clock.speed
         )
         loop = topology.loops.get(lease.sender)
-        if loop and self._guardrails.is_guarded(loop.resources) and seconds < topology.settings.lease_seconds:
+        is_guarded = loop and self._guardrails.is_guarded((*loop.resources, *lease.locks))
+        if is_guarded and seconds < topology.settings.lease_seconds:
             return self._clock.get_time() + seconds
         return None
 
@@ -495,7 +496,7 @@ class Leases(Observable[[str]]):
         elif record.lease.state is LeaseState.ACTIVE:
             self._local_leases[sender] = _LocalLease(record)
             loop = self._plans.fleets.topology.loops.get(sender)
-            if loop and self._guardrails.is_guarded(loop.resources):
+            if loop and self._guardrails.is_guarded((*loop.resources, *record.lease.locks)):
                 self._has_guarded_lease.set()
 
     def _count_transition(self, record: LeaseRecord) -> None:

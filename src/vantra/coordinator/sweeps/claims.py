@@ -155,9 +155,9 @@ class ComponentClaim:
         self._claim = claim = reservations.claim_locks(component.id, fleet_topology, request)
         self.held_quota = claim and claim.held_quota
         # No other component keeps this one from any request of its own receivers.
-        self.is_complete = bool(claim and not claim.missing_locks)
+        self.is_complete = bool(claim and not (claim.missing_locks or claim.is_reduced))
         # An uncut component lacks locks only until the rounds of an earlier fleet version have ended.
-        self.is_usable = self.is_complete or bool(claim and component.partition.is_cut)
+        self.is_usable = bool(claim and (component.partition.is_cut or not claim.missing_locks))
 
     def restrict_request(self, request: RoundRequest) -> RoundRequest:
         """Return `request` without what the claim lacks. This is CPU-bound."""

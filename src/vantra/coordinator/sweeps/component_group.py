@@ -61,8 +61,9 @@ class ComponentGroup:
             ):
                 source.add_listener(listener)
                 cleanup.callback(source.remove_listener, listener)
-            cluster.stops.add_listener(self._notify_components)
-            cleanup.callback(cluster.stops.remove_listener, self._notify_components)
+            for fleet_source in (cluster.stops, cluster.priority_claims):
+                fleet_source.add_listener(self._notify_components)
+                cleanup.callback(fleet_source.remove_listener, self._notify_components)
             yield
 
     def notify_reopened_receiver(self, loop_id: str) -> None:

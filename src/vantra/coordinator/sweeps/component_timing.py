@@ -10,6 +10,7 @@ from vantra.coordinator.sweeps.component import Component
 from vantra.coordinator.sweeps.context import ClusterState, SweepContext
 from vantra.coordinator.sweeps.progress import ProgressPublisher
 from vantra.coordinator.sweeps.rounds import compute_report_timeout
+from vantra.fleet.topology import Topology
 from vantra.planning.sweeps.deadline import add_active_seconds, iterate_active_intervals
 from vantra.planning.sweeps.ledger import DAY_SECONDS, WEEK_SECONDS, SweepLedger
 from vantra.planning.sweeps.selection import WINDOW_MARGIN_SECONDS
@@ -21,6 +22,12 @@ MIN_DELIVERY_TRIALS = 1
 REPLAN_INTERVAL_TRIALS = 40
 
 
+def compute_lead_seconds(topology: Topology, clock_speed: float) -> float:
+    """Return the time in which a saved round reaches its agents."""
+    delivery_seconds = DELIVERY_SECONDS + DELIVERY_SECONDS_PER_LOOP * len(topology.loops)
+    return max(delivery_seconds * clock_speed, MIN_DELIVERY_TRIALS * topology.settings.trial_seconds)
+
+
 @dataclass(frozen=True)
 class ComponentTiming:
     component: Component
@@ -30,12 +37,7 @@ class ComponentTiming:
     ledger: SweepLedger
 
     def compute_lead_seconds(self) -> float:
-        topology = self.context.fleet.topology
-        delivery_seconds = DELIVERY_SECONDS + DELIVERY_SECONDS_PER_LOOP * len(topology.loops)
-        return max(
-            delivery_seconds * self.cluster.service_clock.speed,
-            MIN_DELIVERY_TRIALS * topology.settings.trial_seconds,
-        )
+        return compute_lead_seconds(self.context.fleet.topology, self.cluster.service_clock.speed)
 
     def compute_remaining_seconds(self) -> float:
         """Return the active time in which holds must end, so that the sweep can finish by its deadline."""

@@ -11,6 +11,7 @@ from vantra.coordinator.membership.election import Election
 from vantra.coordinator.membership.loop_faults import LoopFaults
 from vantra.coordinator.membership.presence import Presence
 from vantra.coordinator.membership.service_clock import ServiceClock
+from vantra.coordinator.priority_claims import PriorityClaims
 from vantra.coordinator.round_feed import RoundFeed
 from vantra.coordinator.safety.amplitudes import Amplitudes, ReducedAmplitude
 from vantra.coordinator.safety.leases import Leases
@@ -41,6 +42,7 @@ class ClusterState(Protocol):
     outcomes: Outcomes
     policy_updates: PolicyUpdates
     presence: Presence
+    priority_claims: PriorityClaims
     quarantines: Quarantines
     receiver_changes: ReceiverChanges
     receivers: ReceiverRepository

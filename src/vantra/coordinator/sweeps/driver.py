@@ -11,6 +11,7 @@ The leader plans a small fleet and a diagnosis by itself. It delegates the parti
 import asyncio
 import logging
 import random
+from collections.abc import Awaitable, Callable
 
 from msgspec.structs import replace
 
@@ -69,7 +70,10 @@ class SweepDriver:
         self._components = ComponentGroup(cluster)
         self._assignments = AssignmentCache(cluster)
 
-    async def run(self, leadership: Leadership) -> None:
+    async def run(
+        self, leadership: Leadership, run_priority_work: Callable[[SweepRounds], Awaitable[None]]
+    ) -> None:
+        """`run_priority_work` runs beside the sweeps, and shares their ledger and reservations."""
         self._fence = leadership.fence
         self._rounds = SweepRounds(self._cluster, self._fence)
         self._receivers = SweepReceivers(self._cluster, self._fence, self._rounds.false_alarms, {})
@@ -89,6 +93,7 @@ class SweepDriver:
                     self._rounds.reports.run(),
                     self._rounds.amplitudes.run(),
                     supervise_job(self._activator.run),
+                    supervise_job(lambda: run_priority_work(self._rounds)),
                     repeat_steps(self._run_step),
                 )
         finally:

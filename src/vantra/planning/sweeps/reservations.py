@@ -24,7 +24,7 @@ from vantra.fleet.model import Settings
 from vantra.fleet.topology import Topology
 from vantra.fleet.validation import MAX_LOOPS
 from vantra.leasing.rules import format_concurrency_lock
-from vantra.protocol.rounds import RoundPlan
+from vantra.protocol.rounds import HoldPosition, RoundPlan
 
 # A border idles for half a round whenever it changes sides. See journal/partitions.md.
 MAX_INCOMPLETE_ROUND_COUNT = 8
@@ -35,6 +35,7 @@ Owner = int | str  # A round id, or the id of a partition that is planning.
 class Reservation(NamedTuple):
     locks: frozenset[str]
     held_quota: int | None = None  # None without `max_held_fraction`.
+    has_priority: bool = False  # The partitions share what such rounds leave of the fleet-wide limits.
 
 
 class LockRequest(NamedTuple):
@@ -49,6 +50,7 @@ class Claim(NamedTuple):
     held_quota: int | None
     concurrency_locks: frozenset[str]
     blocked_concurrency_locks: frozenset[str]  # The rest of `max_concurrent_pushes`.
+    is_reduced: bool = False  # A round with priority has a part of `held_quota`.
 
 
 class ReservationConflictError(ValueError):
@@ -71,14 +73,18 @@ def list_loop_locks(topology: Topology, loop_id: str) -> list[str]:
 
 def build_reservation(topology: Topology, plan: RoundPlan, held_quota: int | None) -> Reservation:
     """`topology` is the whole fleet of `plan`. A round without `held_quota` has the whole limit."""
-    locks = {lock for hold in plan.holds for lock in list_loop_locks(topology, hold.loop)}
+    # An investigation uses only its receiver's readings, so pushes may reach the neighbors that it holds.
+    senders = {experiment.sender for experiment in plan.experiments}
+    observed = (x.loop for x in plan.holds if x.position is not HoldPosition.NEUTRAL or x.loop in senders)
+    locks = {lock for loop_id in observed for lock in topology.list_locks(loop_id)}
+    locks.update(f"loop:{hold.loop}" for hold in plan.holds)
     # Two rounds have different cells, and a loop can align its trials with only one of them.
     locks.update(f"loop:{x}" for experiment in plan.experiments for x in experiment.aligned_loops)
     indexes = {experiment.concurrency_index for experiment in plan.experiments}
     locks.update(format_concurrency_lock(index) for index in indexes if index is not None)
     if held_quota is None and topology.settings.max_held_fraction < 1:
         held_quota = compute_held_limit(topology)
-    return Reservation(frozenset(locks), held_quota)
+    return Reservation(frozenset(locks), held_quota, plan.priority_id > 0)
 
 
 @dataclass
@@ -138,7 +144,10 @@ class Reservations:
                 locks -= other.needed_locks - request.needed_locks if is_ahead else other.needed_locks
         claimed = frozenset(locks)
         blocked = frozenset(_list_concurrency_locks(topology.settings)) - quota.locks
-        return Claim(claimed, request.needed_locks - claimed, quota.held_quota, quota.locks, blocked)
+        is_reduced = any(x.has_priority and x.held_quota for x in self._reservations.values())
+        return Claim(
+            claimed, request.needed_locks - claimed, quota.held_quota, quota.locks, blocked, is_reduced
+        )
 
     def count_round(self, partition_id: str, is_complete: bool) -> None:
         """Count a round that the partition has planned, with or without all of its needed locks."""
@@ -213,15 +222,18 @@ class Reservations:
         """Return an equal share of each limit, if that leaves one for each partition that waited first."""
         settings, partition_count = topology.settings, len(self._partitions)
         share_count = 1 + [*self._quota_queue, partition_id].index(partition_id)
-        held_quota = None
+        held_quota, priorities = None, [x for x in self._reservations.values() if x.has_priority]
         if settings.max_held_fraction < 1:
             held_limit = compute_held_limit(topology)
-            held_quota = held_limit // partition_count
+            # A full quota fits twice the largest confirmation, so half of it is still of use.
+            priority_count = min(sum(x.held_quota or 0 for x in priorities), held_limit // 2)
+            held_quota = (held_limit - priority_count) // partition_count
             if share_count * held_quota > held_limit - self._sum_held_quotas(partition_id):
                 return None
         usable = [lock for lock in _list_concurrency_locks(settings) if lock not in quarantined_locks]
         free = [lock for lock in usable if lock not in self._owners]
-        push_quota = max(len(usable) // partition_count, 1)
+        shared_count = sum(not any(lock in x.locks for x in priorities) for lock in usable)
+        push_quota = max(shared_count // partition_count, 1)
         if usable and share_count * push_quota > len(free):
             return None
         return Reservation(frozenset(free[:push_quota]), held_quota)

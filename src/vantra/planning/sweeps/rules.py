@@ -60,6 +60,7 @@ class FleetStatus(msgspec.Struct, frozen=True):
     hold_caps: Mapping[str, float] = {}  # Of the loops whose agents have a `max_hold_seconds` of their own.
     guardrail_margins: Mapping[str, GuardrailMargins] = {}  # Of the senders in `amplitudes`.
     aligning_loops: frozenset[str] = frozenset()  # Their agents have sent `Availability.can_align`.
+    claimed_resources: frozenset[str] = frozenset()  # Other work has priority on these.
 
 
 class RoundConstraints(msgspec.Struct, frozen=True):
@@ -277,6 +278,7 @@ def _list_resource_conditions(topology: Topology, status: FleetStatus) -> dict[s
     offline_loops = [loop for loop in topology.loops.values() if loop.id not in status.available_at]
     unmonitored = BlockingCondition(UndecidedReason.LOOP_OFFLINE, affects_holds=False)
     quarantined = BlockingCondition(UndecidedReason.QUARANTINED, affects_holds=False)
+    claimed = BlockingCondition(UndecidedReason.INVESTIGATION, has_timeout=False)
     stopped = BlockingCondition(UndecidedReason.EMERGENCY_STOP, has_timeout=False)
     return (
         dict.fromkeys(list_guarded_resources(offline_loops), unmonitored)
@@ -285,6 +287,7 @@ def _list_resource_conditions(topology: Topology, status: FleetStatus) -> dict[s
             replace(unmonitored, is_final=True),
         )
         | dict.fromkeys(status.quarantined_resources, quarantined)
+        | dict.fromkeys(status.claimed_resources, claimed)
         | dict.fromkeys(status.stopped_resources, stopped)
     )
 

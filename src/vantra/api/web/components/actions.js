@@ -23,13 +23,16 @@ const SWEEP_ACTIONS = {
   ],
 };
 
-function createConfirmationForm({ label, description, createFields, sendRequest, isDangerous }, closeDialog) {
+const openOperationsPage = () => openPage("operations", { sweep: null });
+
+function createConfirmationForm(action, closeDialog) {
+  const { label, description, createFields, sendRequest, isDangerous, onSuccess = openOperationsPage } = action;
   const errorContainer = createElement("div");
   async function submitAction(values) {
     try {
       await sendRequest(values);
       closeDialog();
-      openPage("operations", { sweep: null });
+      onSuccess();
     } catch (error) {
       setChildren(errorContainer, createErrorMessage(error));
     }

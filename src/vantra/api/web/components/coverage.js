@@ -6,6 +6,7 @@ import { formatCount, formatPlural } from "../format.js";
 import { liveStatus, watchLiveStatus, watchMapChanges } from "../live_status.js";
 import { reloadPage } from "../routes.js";
 import { createButton, createLink, createNotice, joinNodes } from "./elements.js";
+import { loadFindingNotices } from "./findings.js";
 
 // A page waits this long for the count. On a large fleet, the notice appears later.
 const COUNT_WAIT_MILLISECONDS = 500;
@@ -76,7 +77,8 @@ function createCoverageNotice(coverage, { loop, resource }) {
 export async function loadMapNotices(selection, signal) {
   const updateNotice = createElement("div");
   if (!selection.sweep) watchMapChanges(() => offerReload(updateNotice), signal);
-  return loadCoverageNotice(selection, updateNotice);
+  const { sweep, loop, resource } = selection;
+  return Promise.all([loadCoverageNotice(selection, updateNotice), !sweep && loadFindingNotices({ loop, resource })]);
 }
 
 export async function loadCoverageNotice(selection, updateNotice) {

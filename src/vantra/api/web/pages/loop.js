@@ -17,6 +17,7 @@ import {
   createTable,
   joinNodes,
 } from "../components/elements.js";
+import { createInvestigationButton, loadInvestigationCard } from "../components/investigation.js";
 import { createPaginatedList } from "../components/pagination.js";
 import { createPairTable } from "../components/pair_table.js";
 import { createElement, setChildren } from "../dom.js";
@@ -93,10 +94,11 @@ function createPairForm(sender, sweep, errorContainer) {
 }
 
 export async function renderLoopPage({ id, sweep }, signal) {
-  const [{ loop, incoming, outgoing }, couplings, notices] = await Promise.all([
+  const [{ loop, incoming, outgoing }, couplings, notices, investigation] = await Promise.all([
     getJson("loop", { id, sweep }),
     getJson("loop/couplings", { id, sweep }),
     loadMapNotices({ sweep, loop: id }, signal),
+    !sweep && loadInvestigationCard(id, signal),
   ]);
   const details = [
     loop.kind ? `Loop of kind ${loop.kind}` : "Loop",
@@ -110,11 +112,13 @@ export async function renderLoopPage({ id, sweep }, signal) {
       loop.id,
       joinNodes(details, " · "),
       createPairForm(loop.id, sweep, errorContainer),
+      !sweep && incoming.length > 0 && createInvestigationButton(loop.id),
       !sweep && createRetestButton("Retest loop", () => ({ loops: [loop.id] })),
       !sweep && couplings.outgoing.length > 0 && createDiagnosisButton("Diagnose", { senders: [loop.id] }),
     ),
     errorContainer,
     notices,
+    investigation,
     createCouplingsSection(
       `Incoming: loops that affect ${loop.id}`,
       couplings.incoming,

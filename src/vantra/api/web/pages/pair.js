@@ -13,6 +13,7 @@ import {
   createPageHeading,
 } from "../components/elements.js";
 import { createEdgesPlot, createTrainPlots } from "../components/evidence_plot.js";
+import { loadFindingNotices } from "../components/findings.js";
 import { createStatusBadge } from "../components/pair_table.js";
 import { createEstimateNotice } from "../components/suspects.js";
 import { createBoundsTable, createEffectsCard, createScopeCard } from "../components/verdict_tables.js";
@@ -123,6 +124,7 @@ export async function renderPairPage({ sweep, resource, ...parameters }, signal)
       createLink("pair", { sender: receiver, receiver: sender, resource }, "Show the opposite direction"),
       canRetest && createRetestButton("Retest pair", () => ({ pairs: [[sender, receiver]] })),
     ),
+    !sweep && (await loadFindingNotices({ loop: sender, receiver })),
     createResultCard(pair, resource),
     !sweep && verdict?.coupled && (await loadDiagnosisCard(sender, receiver, signal)),
     verdict?.coupled && [createEvidenceCard(pair), createEffectsCard(verdict)],

@@ -1,0 +1,68 @@
+"""Investigations of one loop, and their findings."""
+
+from typing import Annotated
+
+import msgspec
+from msgspec.structs import replace
+
+from vantra.api.routing import OPERATORS, READERS, RequestContext, RouteTable
+from vantra.api.schemas import Identifier, Input
+from vantra.protocol.investigations import Investigation, InvestigationRequest, ReceiverFindings
+
+routes = RouteTable()
+
+
+class InvestigationQuery(Input, frozen=True):
+    id: Annotated[int, msgspec.Meta(ge=1, le=2**53)]
+
+
+class InvestigationsQuery(Input, frozen=True):
+    loop: Identifier | None = None
+
+
+class FindingsQuery(Input, frozen=True):
+    loop: Identifier | None = None  # As the receiver, or as a sender.
+    receiver: Identifier | None = None
+    resource: Identifier | None = None  # Of the receiver.
+
+
+@routes.register_route("POST", "/v1/investigations", OPERATORS)
+async def start_investigation(context: RequestContext, request: InvestigationRequest) -> Investigation:
+    """Find which neighbors harm a loop now. It goes ahead of a sweep, holds loops and may push a suspect."""
+    return await context.coordinator.investigations.start_investigation(request, context.actor)
+
+
+@routes.register_route("POST", "/v1/investigation/cancel", OPERATORS)
+async def cancel_investigation(context: RequestContext, query: InvestigationQuery) -> Investigation:
+    """End an investigation's holds and pushes. Its ranking and findings stay."""
+    return await context.coordinator.investigations.cancel_investigation(query.id, context.actor)
+
+
+@routes.register_route("GET", "/v1/investigation", READERS, serves_owners=True, requires_time=False)
+async def get_investigation(context: RequestContext, query: InvestigationQuery) -> Investigation:
+    """Get an investigation with its current ranking."""
+    investigation = await context.coordinator.investigations.get_investigation(query.id)
+    if not context.redactor.covers_loop(investigation.request.loop):
+        raise LookupError(f"investigation {query.id} is not of a loop that this credential covers")
+    return investigation
+
+
+@routes.register_route("GET", "/v1/investigations", READERS, serves_owners=True, requires_time=False)
+async def list_investigations(context: RequestContext, query: InvestigationsQuery) -> list[Investigation]:
+    """List the retained investigations, newest first."""
+    investigations = await context.coordinator.investigations.list_investigations(query.loop)
+    return [x for x in investigations if context.redactor.covers_loop(x.request.loop)]
+
+
+@routes.register_route("GET", "/v1/findings", READERS, serves_owners=True, requires_time=False)
+async def list_findings(context: RequestContext, query: FindingsQuery) -> list[ReceiverFindings]:
+    """List, by receiver, the harms that investigations have confirmed, and what they could not explain."""
+    result, redactor = [], context.redactor
+    for entry in await context.coordinator.investigations.list_findings(
+        query.loop, query.receiver, query.resource
+    ):
+        if not redactor.covers_loop(entry.receiver):
+            findings = tuple(filter(None, map(redactor.redact_finding, entry.findings)))
+            entry = replace(entry, findings=findings, unexplained_channels=())
+        result += [entry] * bool(entry.findings or entry.unexplained_channels)
+    return result

@@ -1,0 +1,74 @@
+// What investigations have found, which holds under conditions that a sweep does not test.
+
+import { getJson } from "../api.js";
+import { createElement } from "../dom.js";
+import { formatChange, formatNumber, formatQuantity, formatTime } from "../format.js";
+import { createLoopLink, createNotice, joinNodes } from "./elements.js";
+
+const MAX_NOTICE_COUNT = 10;
+
+export const formatMeasuredValues = (values) =>
+  Object.entries(values)
+    .map(([name, value]) => `${name} = ${formatNumber(value)}`)
+    .join(", ");
+
+export const formatEffect = ({ channel, moment, effect, unit }) =>
+  `${moment === "variance" ? `standard deviation of ${channel}` : channel} ${formatChange(effect, unit)}`;
+
+const createLoopAt = (id, values = {}) => [
+  createLoopLink(id),
+  Object.keys(values).length > 0 && ` at ${formatMeasuredValues(values)}`,
+];
+
+export function createFindingNotice(finding) {
+  const senders = finding.senders.map((id) => createLoopAt(id, finding.sender_values[id]));
+  return createNotice(
+    "danger",
+    joinNodes(senders, " together with "),
+    " harms ",
+    createLoopAt(finding.receiver, finding.receiver_values),
+    `: ${formatEffect(finding)}. `,
+    finding.method === "push"
+      ? "Confirmed by randomized pushes"
+      : "This is no verdict: it was found by returning the sender to neutral at random times",
+    ` (investigation ${finding.investigation_id}, ${formatTime(finding.found_at)}).`,
+    finding.unheld_loops.length > 0 && [
+      " It acts directly or through ",
+      joinNodes(finding.unheld_loops.map(createLoopLink)),
+      ".",
+    ],
+    finding.is_undeclared && " The fleet declares no resource for this path.",
+  );
+}
+
+export const createUnexplainedNotice = (receiver, { channel, unexplained, unit }) =>
+  createNotice(
+    "warning",
+    `Together, the neighbors add ${formatQuantity(unexplained, unit)} (root mean square) to ${channel} of `,
+    createLoopLink(receiver),
+    ", which no pair explains.",
+  );
+
+/** `selection` has `loop`, `receiver` and `resource`, all optional. */
+export async function loadFindingNotices(selection) {
+  let notices;
+  try {
+    notices = (await getJson("findings", selection)).flatMap((entry) => [
+      ...entry.findings.map(createFindingNotice),
+      ...entry.unexplained_channels.map((channel) => createUnexplainedNotice(entry.receiver, channel)),
+    ]);
+  } catch (error) {
+    // The page itself reports an invalid selection.
+    notices = error.isInvalidInput ? [] : [createNotice("warning", `The findings are unknown: ${error.message}.`)];
+  }
+  const moreCount = notices.length - MAX_NOTICE_COUNT;
+  return (
+    notices.length > 0 &&
+    createElement(
+      "section.stack",
+      { "aria-label": "Findings" },
+      notices.slice(0, MAX_NOTICE_COUNT),
+      moreCount > 0 && createNotice("neutral", `Filter by loop to see ${moreCount} more findings.`),
+    )
+  );
+}

@@ -1,0 +1,91 @@
+// A loop's newest investigation, with its live ranking.
+
+import { getJson, postJson } from "../api.js";
+import { createElement, patchChildren } from "../dom.js";
+import { formatCount, formatEnumValue, formatPlural, formatQuantity, formatTime } from "../format.js";
+import { watchRecovery } from "../live_status.js";
+import { reloadPage } from "../routes.js";
+import { createActionButton } from "./actions.js";
+import { createBadge, createCard, createLoopLink, createNotice, createTable } from "./elements.js";
+import { formatEffect, formatMeasuredValues } from "./findings.js";
+
+const RANKING_LENGTH = 5;
+const STATUS_SEVERITIES = { confirmed: "danger", suspect: "warning" };
+const OUTCOME_SEVERITIES = { cause_found: "danger", no_cause: "success" };
+
+export const createInvestigationButton = (loopId) =>
+  createActionButton({
+    label: "Investigate",
+    description:
+      `Find which neighbor harms ${loopId} now. It holds where it is, and its neighbors return to neutral at ` +
+      "different times. A suspect is then pushed to values that its own tuner has used. A sweep waits on these resources.",
+    sendRequest: () => postJson("investigations", { loop: loopId }),
+    onSuccess: reloadPage,
+  });
+
+const createCancelButton = ({ id }) =>
+  createActionButton(
+    {
+      label: "Cancel investigation",
+      description: `The holds and pushes of investigation ${id} end. Its ranking and findings stay.`,
+      sendRequest: () => postJson("investigation/cancel", { id }),
+      onSuccess: reloadPage,
+    },
+    { "data-investigation": id },
+  );
+
+function createRankingTable({ ranking }) {
+  const rows = ranking
+    .slice(0, RANKING_LENGTH)
+    .map((row) => [
+      createLoopLink(row.sender),
+      [createBadge(formatEnumValue(row.status), STATUS_SEVERITIES[row.status]), row.is_on_map && " on the map"],
+      `${Math.round(100 * row.probability)}%`,
+      row.effect !== null && formatEffect(row),
+      [formatMeasuredValues(row.values), row.partners.map((id) => [" with ", createLoopLink(id)])],
+    ]);
+  return createTable(["Sender", "Status", "Probability", "Effect", "At"], rows);
+}
+
+function createInvestigationCard(investigation) {
+  const { id, state, outcome, detail, next_update_at: updateTime, channels } = investigation;
+  const noise = channels.map((summary) => `${summary.channel} ${formatQuantity(summary.noise, summary.unit)}`);
+  return createCard(
+    `Investigation ${id}`,
+    createElement(
+      "div.controls",
+      {},
+      createBadge(formatEnumValue(outcome ?? state), outcome ? (OUTCOME_SEVERITIES[outcome] ?? "warning") : "info"),
+      state === "running" && createCancelButton(investigation),
+    ),
+    createElement("p", { role: "status" }, detail, updateTime && ` Next result: ${formatTime(updateTime)}.`),
+    channels.some((summary) => summary.is_beyond_guardrail) &&
+      createNotice("warning", "The loop was beyond its guardrail, so neighbors are only returned to neutral."),
+    outcome !== "no_cause" && createRankingTable(investigation),
+    createElement(
+      "p.muted",
+      {},
+      `Started ${formatTime(investigation.started_at)} by ${investigation.started_by}. `,
+      `${formatPlural(investigation.neighbor_count, "neighbor")}, `,
+      `${formatCount(investigation.held_loop_hours)} held loop-hours.`,
+      noise.length > 0 && ` Noise: ${noise.join(", ")}. A harm below about 3 times that may be missed.`,
+    ),
+  );
+}
+
+/** Return nothing if the loop has no investigation. A new finding reloads the page, which lists it. */
+export async function loadInvestigationCard(loopId, signal) {
+  let [investigation] = await getJson("investigations", { loop: loopId });
+  if (!investigation) return null;
+  const container = createElement("div", {}, createInvestigationCard(investigation));
+  watchRecovery(async () => {
+    if (investigation.finished_at !== null) return;
+    // The header reports an outage.
+    const current = await getJson("investigation", { id: investigation.id }).catch(() => investigation);
+    if (signal.aborted) return;
+    if (current.finished_at !== null || current.findings.length > investigation.findings.length) reloadPage();
+    investigation = current;
+    patchChildren(container, createInvestigationCard(current));
+  }, signal);
+  return container;
+}

@@ -1,0 +1,1 @@
+"""Work that goes ahead of the sweep: investigations of one receiver."""

@@ -1,0 +1,254 @@
+"""Rank a receiver's neighbors by the harm that the recordings attribute to them."""
+
+import math
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+from scipy.special import logsumexp
+
+from vantra.experiment.lag import FloatArray, Lag
+from vantra.fleet.model import Channel
+from vantra.investigation.cases import Case
+from vantra.investigation.features import ALL_NEIGHBORS, Feature, FeatureGrid
+from vantra.investigation.noise import compute_spread_evidence
+from vantra.investigation.recordings import Recording
+from vantra.investigation.regression import ChannelRegression, sum_responses
+from vantra.protocol.investigations import ChannelSummary, Moment
+
+MIN_READING_COUNT = 8
+MAP_PRIOR_FACTOR = 10.0  # For a neighbor with a harmful coupling on the map.
+MIN_SUSPECT_PROBABILITY = 0.5
+GROUP_PRIOR = 0.1  # Of a harm to which many neighbors contribute.
+MIN_GROUP_SIZE = 5
+MIN_HARM_FRACTION = 0.1  # Of the channel's largest harm. A smaller term may only correct that one's shape.
+HARMFUL_QUANTILE = 0.75  # Among the samples in which a sender harms, this one stands for its harm.
+MIN_LAST_SCORE = 3.0
+MIN_SPREAD_ODDS = 20.0
+SETTLING_TRIALS = 6  # At the start of a hold, the receiver's own last trials may still add to its spread.
+GUARDRAIL_MARGIN = 1.5  # A push must stay within the guardrail even if its effect is this much larger.
+
+
+class Suspect(msgspec.Struct, frozen=True):
+    """A hypothesis that is fixed before its test."""
+
+    sender: str
+    channel: str
+    effect: float
+    positions: dict[str, float]  # At which it has `effect`. Empty if the sender reports none.
+    lag: Lag
+    noise: float
+    noise_model: int
+    moment: Moment = "mean"
+    partners: tuple[str, ...] = ()  # The effect needs them to optimize.
+    shows_in_last_recording: bool = True
+    may_violate_guardrail: bool = False
+    is_tentative: bool = False  # The readings may also have no cause among the neighbors.
+    is_requested: bool = False  # Only the operator suspects it, so `effect` is nominal.
+
+
+class Ranking(NamedTuple):
+    probabilities: dict[str, float]  # By sender, the most probable first.
+    suspects: list[Suspect]  # The largest harm first.
+    channels: list[ChannelSummary]  # Those with enough readings.
+    is_ambiguous: bool = False  # A harm shows, and several neighbors explain it about equally well.
+
+
+def get_harm_sign(channel: Channel) -> float:
+    """Return the sign of a harmful change, or 0 if either may be one."""
+    if channel.goal:
+        return 1.0 if channel.goal == "minimize" else -1.0
+    return float(channel.max is not None) - float(channel.min is not None)
+
+
+def is_beyond_guardrail(channel: Channel, values: FloatArray) -> bool:
+    low, high = (
+        -math.inf if channel.min is None else channel.min,
+        math.inf if channel.max is None else channel.max,
+    )
+    return bool(((values < low) | (values > high)).any())
+
+
+def _compute_priors(case: Case, sender_ids: Sequence[str]) -> dict[str, float]:
+    favored = {*case.map_effects, *case.requested_senders}
+    weights = {x: MAP_PRIOR_FACTOR if x in favored else 1.0 for x in sender_ids}
+    total = sum(weights.values())
+    return {x: weight / total for x, weight in weights.items()}
+
+
+def rank_neighbors(case: Case, recordings: Sequence[Recording]) -> Ranking:
+    """`recordings` are those without pushes. This is CPU-bound."""
+    rankings, features_by_rounds = [], dict[tuple[int, ...], tuple[FeatureGrid, list[Feature]]]()
+    for channel in case.channels:
+        usable = [x for x in recordings if len(x.get_series(channel)[0]) >= MIN_READING_COUNT]
+        if usable and case.sender_ids_by_channel[channel.id]:
+            if (key := tuple(x.round_id for x in usable)) not in features_by_rounds:
+                grid = FeatureGrid(usable, list(case.senders.values()))
+                features_by_rounds[key] = grid, grid.list_features()
+            rankings.append(_ChannelRanker(case, channel, *features_by_rounds[key]).build_ranking())
+    # Before any reading, the prior odds of 1 are a probability of 1/2.
+    priors = {x: prior / 2 for x, prior in _compute_priors(case, [*case.map_effects, *case.senders]).items()}
+    probabilities = {
+        x: max((y.probabilities[x] for y in rankings if x in y.probabilities), default=prior)
+        for x, prior in priors.items()
+        if x in case.senders
+    }
+    suspects: dict[str, Suspect] = {}
+    for suspect in sorted((x for y in rankings for x in y.suspects), key=lambda x: -abs(x.effect) / x.noise):
+        suspects.setdefault(suspect.sender, suspect)
+    order = dict.fromkeys([*suspects, *sorted(probabilities, key=lambda x: -probabilities[x])])
+    return Ranking(
+        {x: probabilities[x] for x in order},
+        list(suspects.values()),
+        [x for ranking in rankings for x in ranking.channels],
+        any(x.is_ambiguous for x in rankings),
+    )
+
+
+class _ChannelRanker:
+    def __init__(self, case: Case, channel: Channel, grid: FeatureGrid, features: Sequence[Feature]) -> None:
+        self._case, self._channel, self._grid = case, channel, grid
+        self._priors = _compute_priors(case, case.sender_ids_by_channel[channel.id])
+        self._series = [x.get_series(channel) for x in grid.recordings]
+        self._values = np.concatenate([values for _, values in self._series])
+        priors = self._priors | ({ALL_NEIGHBORS: GROUP_PRIOR} if len(self._priors) >= MIN_GROUP_SIZE else {})
+        regression = ChannelRegression(grid, self._series, channel.lag_seconds)
+        self._fit = regression.fit_channel([x for x in features if x.senders[0] in priors], priors)
+        differences = np.abs(np.concatenate([np.diff(x) for x in self._fit.residuals]))
+        # The median of |x - y| is 0.954 standard deviations. A coarse sensor can have a median of 0.
+        self._noise = float(np.median(differences) / 0.954 or differences.mean() / 1.128 or 1e-12)
+
+    def build_ranking(self) -> Ranking:
+        fit, channel, sign = self._fit, self._channel, get_harm_sign(self._channel)
+        responses = sum_responses(fit)
+        samples = {x: self._select_harmful_samples(y, sign) for x, y in responses.items()}
+        effects = {x: float(np.median(responses[x][rows])) for x, rows in samples.items() if len(rows)}
+        min_harm = max(
+            channel.min_effect_absolute or self._case.settings.min_effect * self._noise,
+            MIN_HARM_FRACTION * max(map(abs, effects.values()), default=0.0),
+        )
+        probabilities = {
+            x: fit.weak_term.probabilities.get((x,), 0.0) for x in (*self._priors, ALL_NEIGHBORS)
+        }
+        probabilities |= {x: 0.0 for senders in responses for x in senders}
+        suspects, is_ambiguous, group_effect = [], False, 0.0
+        for term, score in zip(fit.terms, fit.last_scores, strict=True):
+            if term.senders and abs(effect := effects.pop(term.senders, 0.0)) < min_harm:
+                continue
+            if term.senders == (ALL_NEIGHBORS,):
+                group_effect = effect * term.is_significant
+                continue
+            for senders, probability in term.probabilities.items():
+                probabilities.update((x, max(probabilities[x], probability)) for x in senders)
+            if term.is_significant and term.probabilities[term.senders] < MIN_SUSPECT_PROBABILITY:
+                is_ambiguous |= bool(term.senders)
+                continue
+            rows = samples.get(term.senders, [])
+            suspects += [
+                Suspect(
+                    sender,
+                    channel.id,
+                    effect,
+                    {x: float(np.median(y[rows])) for x, y in self._grid.positions[sender].items()},
+                    term.lag,
+                    self._noise,
+                    fit.noise_model,
+                    partners=tuple(x for x in term.senders if x != sender),
+                    shows_in_last_recording=bool(score > MIN_LAST_SCORE),
+                    is_tentative=not term.is_significant,
+                    may_violate_guardrail=self._may_violate_guardrail(effect),
+                )
+                for sender in term.senders
+            ]
+        unexplained = math.hypot(group_effect, self._measure_added_spread(self._list_quiet_intervals()))
+        if all(x.is_tentative for x in suspects) and not (is_ambiguous or group_effect):
+            spread_probabilities = self._rank_by_spread()
+            probabilities = {x: max(y, spread_probabilities.get(x, 0.0)) for x, y in probabilities.items()}
+            suspects = self._list_spread_suspects(spread_probabilities, min_harm) or suspects
+            is_ambiguous = (
+                bool(spread_probabilities) and max(spread_probabilities.values()) < MIN_SUSPECT_PROBABILITY
+            )
+        summary = ChannelSummary(
+            channel.id,
+            channel.unit,
+            self._noise,
+            unexplained * (unexplained >= min(min_harm, self._noise / 2)),
+            is_beyond_guardrail(channel, self._values),
+        )
+        return Ranking(probabilities, suspects, [summary], is_ambiguous)
+
+    def _select_harmful_samples(self, response: FloatArray, sign: float) -> list[int]:
+        """Return the samples of the grid in which a sender did most of its harm."""
+        harms = (sign * response if sign else np.abs(response)) * self._grid.is_recorded
+        if harms.max() <= 0:
+            return []
+        rows = np.flatnonzero(harms >= np.quantile(harms[harms > 0], HARMFUL_QUANTILE))
+        return list(rows[response[rows] * response[harms.argmax()] > 0])
+
+    def _may_violate_guardrail(self, effect: float) -> bool:
+        levels = np.array([np.median(x) for x in self._fit.residuals])
+        levels += [np.median(values) for _, values in self._series]
+        return is_beyond_guardrail(self._channel, levels + GUARDRAIL_MARGIN * effect)
+
+    def _list_quiet_intervals(self) -> list[tuple[float, float]]:
+        """Return, by recording, when all neighbors held that did so at all. It is empty in a test of one."""
+        intervals = []
+        for recording in self._grid.recordings:
+            holds = [recording.reported_holds[x] for x in self._priors if recording.has_held(x)]
+            intervals.append((max(x for x, _ in holds), min(x for _, x in holds)) if holds else (0.0, 0.0))
+        return intervals
+
+    def _split_residuals(self, intervals: Sequence[tuple[float, float]]) -> tuple[FloatArray, FloatArray]:
+        """Return the second differences of the settled residuals, and 1 for those within `intervals`."""
+        residuals, is_held = [], []
+        for recording, (times, _), values, (start, end) in zip(
+            self._grid.recordings, self._series, self._fit.residuals, intervals, strict=True
+        ):
+            is_settled = times[:-2] > recording.start + SETTLING_TRIALS * recording.trial_seconds
+            residuals.append(np.diff(values, 2)[is_settled] / math.sqrt(6))
+            is_held.append(((start <= times[:-2]) & (times[2:] < end))[is_settled])
+        return np.concatenate(residuals), np.concatenate(is_held).astype(float)
+
+    def _compute_spread_evidence(self, intervals: Sequence[tuple[float, float]]) -> float:
+        residuals, is_held = self._split_residuals(intervals)
+        # Neighboring second differences are correlated, which about halves their information.
+        return float(compute_spread_evidence(residuals, is_held)) / 2 if is_held.any() else 0.0
+
+    def _measure_added_spread(self, intervals: Sequence[tuple[float, float]]) -> float:
+        """Return the standard deviation that the neighbors add, or 0 unless `intervals` are quieter."""
+        if self._compute_spread_evidence(intervals) < math.log(MIN_SPREAD_ODDS):
+            return 0.0
+        residuals, is_quiet = self._split_residuals(intervals)
+        held_fractions = np.mean(
+            [self._split_residuals(self._list_holds(x))[1] for x in self._priors], axis=0
+        )
+        added = np.mean(residuals[is_quiet == 0] ** 2) - np.mean(residuals[is_quiet > 0] ** 2)
+        return math.sqrt(max(added, 0.0) / (1 - held_fractions[is_quiet == 0].mean()))
+
+    def _list_holds(self, sender: str) -> list[tuple[float, float]]:
+        return [x.reported_holds.get(sender, (0.0, 0.0)) for x in self._grid.recordings]
+
+    def _rank_by_spread(self) -> dict[str, float]:
+        """Return the probability that each neighbor adds noise, or nothing if none does.
+
+        That is how a neighbor shows whose trials are not reported, or whose effect is on the variance.
+        """
+        log_odds = np.log(list(self._priors.values()))
+        log_odds += [self._compute_spread_evidence(self._list_holds(x)) for x in self._priors]
+        if (total := logsumexp(log_odds)) < math.log(MIN_SPREAD_ODDS):
+            return {}
+        return dict(zip(self._priors, np.exp(log_odds - np.logaddexp(0.0, total)).tolist(), strict=True))
+
+    def _list_spread_suspects(self, probabilities: Mapping[str, float], min_harm: float) -> list[Suspect]:
+        suspects = []
+        for sender in (x for x, y in probabilities.items() if y >= MIN_SUSPECT_PROBABILITY):
+            residuals, is_held = self._split_residuals(self._list_holds(sender))
+            noise = math.sqrt(np.mean(residuals[is_held > 0] ** 2)) or self._noise
+            effect = math.sqrt(np.mean(residuals[is_held == 0] ** 2)) - noise
+            if effect >= (self._channel.min_effect_absolute or min_harm * noise / self._noise):
+                model = self._fit.noise_model
+                suspects.append(
+                    Suspect(sender, self._channel.id, effect, {}, Lag(0.0), noise, model, "variance")
+                )
+        return suspects

@@ -1,0 +1,128 @@
+"""Investigations of one receiver. Times are service time; sizes are in the channel's unit."""
+
+from enum import StrEnum
+from typing import Literal
+
+import msgspec
+
+Moment = Literal["mean", "variance"]
+# "push" is the randomized train of a verdict. "hold" only returns a sender to neutral at a random time.
+Method = Literal["push", "hold"]
+
+
+class InvestigationRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    loop: str
+    channel: str | None = None  # None for all of the loop's channels.
+    # Each gets a test even if no reading points to it. It need not share a resource with `loop`.
+    senders: tuple[str, ...] = ()
+
+
+class InvestigationState(StrEnum):
+    RUNNING = "running"
+    CANCELLING = "cancelling"  # Holds are ending.
+    CANCELLED = "cancelled"
+    COMPLETED = "completed"
+
+    @property
+    def is_finished(self) -> bool:
+        return self in (InvestigationState.CANCELLED, InvestigationState.COMPLETED)
+
+
+class Outcome(StrEnum):
+    CAUSE_FOUND = "cause_found"
+    NO_CAUSE = "no_cause"  # Every neighbor was held or reported its trials, and none harms the loop.
+    UNCONFIRMED = "unconfirmed"  # The readings point to a neighbor, but no randomized test has confirmed it.
+    UNEXPLAINED = "unexplained"  # The neighbors disturb the loop, but no single one or pair explains it.
+    INCOMPLETE = "incomplete"  # A loop or channel could not be measured. See `Investigation.detail`.
+
+
+class CandidateStatus(StrEnum):
+    UNOBSERVED = "unobserved"  # It has not been held, so only the map and its trials rank it.
+    OBSERVED = "observed"
+    SUSPECT = "suspect"
+    NOT_CONFIRMED = "not_confirmed"  # A randomized test of it has failed.
+    CONFIRMED = "confirmed"
+
+
+class Candidate(msgspec.Struct, frozen=True):
+    """A row of the ranking. It is an estimate, and no false-alarm rate applies to it."""
+
+    sender: str
+    status: CandidateStatus
+    probability: float  # That it harms the loop.
+    channel: str | None = None  # This and the next three are set if the map or the readings show an effect.
+    effect: float | None = None
+    unit: str = ""
+    moment: Moment = "mean"
+    values: dict[str, float] = {}  # Its parameters when it has `effect`. Empty if unknown.
+    partners: tuple[str, ...] = ()  # The effect also needs these loops.
+    is_on_map: bool = False  # The map has a harmful coupling from it.
+
+
+class TrainEvidence(msgspec.Struct, frozen=True):
+    """The two edges of the train that confirmed `sender`."""
+
+    sender: str
+    token: int
+    rise: float
+    fall: float
+    threshold: float
+
+
+class Finding(msgspec.Struct, frozen=True):
+    """A harm that a randomized test has confirmed, with the conditions of that test."""
+
+    investigation_id: int
+    senders: tuple[str, ...]  # Two if they harm only together.
+    receiver: str
+    channel: str
+    unit: str
+    method: Method
+    moment: Moment
+    effect: float  # Of the senders at `sender_values`, relative to neutral.
+    sender_values: dict[str, dict[str, float]]  # Empty for a sender that reports no parameters.
+    receiver_values: dict[str, float]  # At which it was held. Empty if it reports none.
+    p_value: float  # An upper bound.
+    found_at: float
+    trains: tuple[TrainEvidence, ...] = ()  # Empty for the method "hold".
+    # The effect is direct or through one of these. For the method "hold", that is any other neighbor.
+    unheld_loops: tuple[str, ...] = ()
+    is_undeclared: bool = False  # A sender shares no declared resource with the channel.
+
+
+class ChannelSummary(msgspec.Struct, frozen=True):
+    channel: str
+    unit: str
+    noise: float  # Standard deviation of a reading. A harm below about 3 times this may be missed.
+    # Root mean square of what the neighbors add, beyond the ranked effects. 0 unless it is significant.
+    unexplained: float
+    is_beyond_guardrail: bool  # A reading was. No loop is pushed then.
+
+
+class Investigation(msgspec.Struct, frozen=True):
+    id: int
+    request: InvestigationRequest
+    state: InvestigationState
+    started_at: float
+    started_by: str
+    detail: str = ""  # What it does or waits for, and once finished, its result.
+    next_update_at: float | None = None  # When the current round or rest ends.
+    finished_at: float | None = None
+    outcome: Outcome | None = None  # Set once it is completed.
+    neighbor_count: int = 0
+    ranking: tuple[Candidate, ...] = ()  # The first of `neighbor_count`.
+    findings: tuple[Finding, ...] = ()
+    channels: tuple[ChannelSummary, ...] = ()
+    unobserved_loops: tuple[str, ...] = ()  # Once finished, the neighbors that no round could hold.
+    round_count: int = 0
+    held_loop_hours: float = 0.0
+    pulse_count: int = 0
+
+
+class ReceiverFindings(msgspec.Struct, frozen=True):
+    """What investigations have found for one receiver. One that finds no cause clears it."""
+
+    receiver: str
+    investigation_id: int  # The last that has changed it.
+    findings: tuple[Finding, ...] = ()
+    unexplained_channels: tuple[ChannelSummary, ...] = ()

@@ -1,0 +1,149 @@
+"""Investigations, the recordings of the unfinished ones, and each receiver's findings.
+
+An unfinished investigation has a key under `ACTIVE_PREFIX`. It is cancelled by deleting its priority claim,
+which also works in a full store.
+"""
+
+from collections.abc import Sequence
+
+import msgspec
+
+from vantra.investigation.recordings import Recording
+from vantra.investigation.search import SearchState
+from vantra.protocol.investigations import Investigation, ReceiverFindings
+from vantra.store.chunks import list_chunked_deletes, load_chunked, resolve_chunked, save_chunked
+from vantra.store.codec import Codec, SkipCorruptRecord
+from vantra.store.interface import Compare, Delete, Put, Store
+from vantra.store.mirror import decode_optional, load_prefix, load_readable
+from vantra.store.priority_claims import PriorityClaim, build_claim_put, get_claim_key
+
+ACTIVE_PREFIX = "investigation/active/"  # The value is the receiver's id.
+FINDINGS_PREFIX = "investigation/findings/"
+RETAINED_COUNT = 200
+
+_COUNTER_KEY = "investigation/counter"
+_RECORD_PREFIX = "investigation/record/"
+
+
+class InvestigationRecord(msgspec.Struct, frozen=True):
+    """After its creation, only the leader writes it."""
+
+    investigation: Investigation
+    state: SearchState = SearchState()
+    # It replaces `state` once its `planned_round` is known to be saved.
+    planned_state: SearchState | None = None
+    round_ids: tuple[int, ...] = ()  # Of the finished rounds.
+    waiting_since: float | None = None  # From then on, the loops' limits have allowed no round.
+
+
+_RECORD_CODEC = Codec(InvestigationRecord)
+_RECORDING_CODEC = Codec(Recording)
+_FINDINGS_CODEC = Codec(ReceiverFindings)
+_COUNTER_CODEC = Codec(int)
+
+
+def _get_record_key(investigation_id: int) -> str:
+    return f"{_RECORD_PREFIX}{investigation_id:012d}"
+
+
+def _get_recording_key(investigation_id: int, round_id: int) -> str:
+    return f"investigation/recording/{investigation_id}/{round_id}"
+
+
+class InvestigationRepository:
+    """Each write returns its revision, or None if a compare is false."""
+
+    def __init__(self, store: Store) -> None:
+        self._store = store
+
+    async def load_counter(self) -> tuple[int, Compare]:
+        """Return the last id, and a compare that is true until the next investigation is created."""
+        entry = await self._store.get(_COUNTER_KEY)
+        return _COUNTER_CODEC.decode(entry.value) if entry else 0, Compare(
+            _COUNTER_KEY, entry.revision if entry else 0
+        )
+
+    async def load_active_receivers(self) -> dict[int, str]:
+        entries = (await load_prefix(self._store, ACTIVE_PREFIX)).entries
+        return {int(x.key.removeprefix(ACTIVE_PREFIX)): x.value.decode(errors="replace") for x in entries}
+
+    async def create_record(
+        self, investigation: Investigation, claim: PriorityClaim, counter_guard: Compare, audit_put: Put
+    ) -> int | None:
+        new_id, expired_id = investigation.id, investigation.id - RETAINED_COUNT
+        operations: list[Put | Delete] = [
+            Put(_COUNTER_KEY, _COUNTER_CODEC.encode(new_id)),
+            Put(f"{ACTIVE_PREFIX}{new_id}", investigation.request.loop.encode()),
+            build_claim_put(new_id, claim),
+            audit_put,
+            *list_chunked_deletes(_get_record_key(expired_id)),
+        ]
+        return await self.save_record(InvestigationRecord(investigation), [counter_guard], operations)
+
+    async def load_record(self, investigation_id: int) -> tuple[InvestigationRecord, Compare] | None:
+        """Return None if it is unknown, expired or corrupt."""
+        with SkipCorruptRecord(key := _get_record_key(investigation_id)):
+            if entry := await load_chunked(self._store, key):
+                return _RECORD_CODEC.decode(entry.value), Compare(key, entry.revision)
+        return None
+
+    async def list_records(self) -> list[InvestigationRecord]:
+        """Return the retained records, newest first."""
+        page, records = await load_prefix(self._store, _RECORD_PREFIX), []
+        for entry in reversed(page.entries):
+            with SkipCorruptRecord(entry.key):
+                records.append(
+                    _RECORD_CODEC.decode(
+                        await resolve_chunked(self._store, entry.key, entry.value, page.revision)
+                    )
+                )
+        return records
+
+    async def save_record(
+        self,
+        record: InvestigationRecord,
+        compares: Sequence[Compare],
+        operations: Sequence[Put | Delete] = (),
+    ) -> int | None:
+        key = _get_record_key(record.investigation.id)
+        return await save_chunked(self._store, key, _RECORD_CODEC.encode(record), compares, operations)
+
+    async def save_recording(
+        self, investigation_id: int, recording: Recording, round_guard: Compare
+    ) -> int | None:
+        """The first recording of a round stays."""
+        key = _get_recording_key(investigation_id, recording.round_id)
+        return await save_chunked(
+            self._store, key, _RECORDING_CODEC.encode(recording), [round_guard, Compare(key, 0)]
+        )
+
+    async def load_recording(self, investigation_id: int, round_id: int) -> Recording | None:
+        with SkipCorruptRecord(key := _get_recording_key(investigation_id, round_id)):
+            if entry := await load_chunked(self._store, key):
+                return _RECORDING_CODEC.decode(entry.value)
+        return None
+
+    async def load_findings(self, receiver: str) -> ReceiverFindings | None:
+        return decode_optional(await self._store.get(FINDINGS_PREFIX + receiver), _FINDINGS_CODEC.decode)
+
+    async def list_findings(self) -> list[ReceiverFindings]:
+        return list((await load_readable(self._store, FINDINGS_PREFIX, _FINDINGS_CODEC.decode)).values())
+
+
+def build_findings_write(findings: ReceiverFindings) -> Put | Delete:
+    key = FINDINGS_PREFIX + findings.receiver
+    is_empty = not (findings.findings or findings.unexplained_channels)
+    return Delete(key) if is_empty else Put(key, _FINDINGS_CODEC.encode(findings))
+
+
+def list_closing_deletes(investigation_id: int, round_ids: Sequence[int]) -> list[Delete]:
+    """Return the operations that end an investigation, and leave only its record."""
+    return [
+        Delete(f"{ACTIVE_PREFIX}{investigation_id}"),
+        Delete(get_claim_key(investigation_id)),
+        *(
+            x
+            for round_id in round_ids
+            for x in list_chunked_deletes(_get_recording_key(investigation_id, round_id))
+        ),
+    ]
