@@ -59,9 +59,11 @@ async def test_ramp_yields_to_a_controller_that_keeps_another_value(demand, has_
     assert plant.value == demand and harness.service.list_messages(ReleaseLease)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="restarted_agent_fights_controller")
+@pytest.mark.parametrize(("ending", "max_apply_seconds"), [("restart", 5), ("restart", None), ("close", 5)])
 @use_virtual_time
-async def test_restarted_agent_yields_to_a_controller_after_an_outage():
+async def test_restarted_agent_yields_to_a_controller_after_an_outage(ending, max_apply_seconds):
+    """Without `max_apply_seconds`, the predecessor's last write may land at any time, so no proof exists."""
+
     async def run_controller():
         await sleep_until(RECOVERY_TIME)
         while True:
@@ -81,12 +83,17 @@ async def test_restarted_agent_yields_to_a_controller_after_an_outage():
     ]
     await sleep_until(FAULT_TIME)
     plant.rejects_write = lambda: get_time() < RECOVERY_TIME
-    harness.agent.terminate()
-    await asyncio.sleep(30)
-    await harness.start_agent(apply=apply, read_parameters=plant.read_parameters, **options)
+    if ending == "close":
+        await harness.agent.close()
+    else:
+        harness.agent.terminate()
+        await asyncio.sleep(30)
+        options |= {"read_parameters": plant.read_parameters, "max_apply_seconds": max_apply_seconds}
+        await harness.start_agent(apply=apply, **options)
     await sleep_until(RECOVERY_TIME + 600)
     assert write_times[-1] < RECOVERY_TIME + 300
-    assert plant.value == NEUTRAL + 2 and harness.service.list_messages(ReleaseLease)
+    assert plant.value == NEUTRAL + 2
+    assert bool(harness.service.list_messages(ReleaseLease)) == (max_apply_seconds is not None)
 
 
 @use_virtual_time

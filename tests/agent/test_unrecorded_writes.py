@@ -113,14 +113,16 @@ async def test_rejected_steps_do_not_make_the_ramp_wait_for_further_samples():
     assert plant.value == TUNED
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="rejected_step_causes_jump")
+@pytest.mark.parametrize("rejected_steps", [(3,), (2,), (5, 6, 7), range(3, 10), range(3, 99, 3)])
+@pytest.mark.parametrize("scrape_seconds", [15, 60, 120])
 @use_virtual_time
-async def test_ramp_back_keeps_the_slew_limit_after_a_rejected_step():
-    plant, counter = ScrapedEquipment(60, phase=OUTAGE_END - 5), itertools.count(1)
+async def test_ramp_back_keeps_the_slew_limit_after_a_rejected_step(scrape_seconds, rejected_steps):
+    plant, counter = ScrapedEquipment(scrape_seconds, phase=OUTAGE_END - 5), itertools.count(1)
     harness = await start_outage(plant)
-    plant.rejects_write = lambda: get_time() < OUTAGE_END or next(counter) == 3
+    plant.rejects_write = lambda: get_time() < OUTAGE_END or next(counter) in rejected_steps
     await run_idle_trials(harness.agent, OUTAGE_END + 600)
     assert compute_slew_excess(plant.list_writes(), RATE) <= MAX_SLEW_EXCESS
+    assert plant.value == TUNED
 
 
 @OPEN_BUG

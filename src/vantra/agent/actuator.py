@@ -378,6 +378,7 @@ class Actuator:
     def _infer_position(self, move: Move, call: Call) -> Values | None:
         """Return the values in force after the complete read-back `call`, or None if they are unknown."""
         position = self.position
+        position.record_other_write(self.journal.find_other_write_time(call))
         is_stale = position.is_sample_stale(move, call)
         position.step_gate.record_sample(call.measured_at)
         reading: Values | None = None if is_stale else call.result

@@ -43,9 +43,10 @@ class PositionTracker:
         self._written_position: Values = {}  # Of the last write that succeeded, before rounding.
         self._written_reading: Values | None = None  # Taken directly after that write.
         self._tuner_written_at = -math.inf
+        self._is_step_rejected = False  # No write has had an effect since the last step of a ramp.
 
     def release_control(self) -> None:
-        self.values, self.is_mid_ramp = None, False
+        self.values, self.is_mid_ramp, self._is_step_rejected = None, False, False
         self.detector, self._path = WriterDetector(self._context), RampPath(self._context)
         self._written_position, self._written_reading = {}, None
         self._step_reader.cancel_read()
@@ -77,8 +78,16 @@ class PositionTracker:
             if position != self.values:
                 self.changed_at = self._context.now
         if not call.has_succeeded:
-            self.values = None  # Even after a rejection, since a fence may have moved the actuator.
+            # After a rejection it stays at the ramp's last step, unless a fence has moved the actuator.
+            is_unchanged = (
+                isinstance(call.error, WriteRejectedError)
+                and not self._context.configuration.loop.fenced_actuator
+            )
+            is_own_step = self.is_mid_ramp and self.values is self._written_position
+            self._is_step_rejected = is_unchanged and is_own_step and self._context.has_dated_readback
+            self.values = self.values if self._is_step_rejected else None
             return
+        self._is_step_rejected = False
         self.values = self._written_position = move.written_values = dict(position)
         self._path.record_success(dict(call.arguments[0]))
         self.succeeded_at, self._written_reading = self._context.now, None
@@ -96,6 +105,11 @@ class PositionTracker:
         self._path.clear_path()
         self._step_reader.cancel_read()
 
+    def record_other_write(self, time: float) -> None:
+        """Call with the time of another process's last write, which a stale sample does not show."""
+        if self._is_step_rejected and time > self.succeeded_at:
+            self.values, self._is_step_rejected = None, False
+
     def is_sample_stale(self, move: Move, call: Call) -> bool:
         """Return whether the read-back `call` was measured before a known change."""
         changed_at = self.changed_at if self.values is not None else min(self.succeeded_at, move.written_at)
@@ -104,8 +118,12 @@ class PositionTracker:
 
     def handle_missing_reading(self, move: Move) -> None:
         """Forget the position, unless nobody else can have changed it."""
+        sample_time = self.succeeded_at + self._context.sample_wait_seconds
+        awaits_step_sample = self._is_step_rejected and self._context.now <= sample_time
         is_undisturbed = self.is_exclusive and self._context.watchdog_active_until <= self.schedule.written_at
-        if not (is_undisturbed or self.is_continuing(move) or self.step_gate.is_waiting):
+        if not (
+            is_undisturbed or self.is_continuing(move) or self.step_gate.is_waiting or awaits_step_sample
+        ):
             self.values = None
         if move.token is not None and move.started_at is not None:
             self.values = None  # Another writer may have ended the push during a pause.
@@ -199,16 +217,17 @@ class PositionTracker:
         A ramp would never reach its target against that writer. A slow or stuck actuator does not move away.
         """
         context = self._context
-        may_be_own_write = self._failures.unresolved_writes or context.now < context.watchdog_active_until
-        if not move.expects_writer or move.follows_tuner or may_be_own_write:
+        if not move.expects_writer or move.follows_tuner or context.now < context.watchdog_active_until:
             return
+        # An unresolved write takes effect at most once, but may never be resolved.
+        min_reversal_count = MIN_REVERSAL_COUNT + len(self._failures.unresolved_writes)
         values = context.configuration.owner_limits.clamp_values(self._correct_reading(reading))
         for name in values.keys() & baseline.keys() & move.target.keys():
             target = move.target[name]
             error_growth = abs(reading[name] - target) - abs(baseline[name] - target)
             if error_growth > 2 * compute_tolerance(context.configuration.loop.parameters[name], target):
                 move.reversal_times.add(self.succeeded_at)
-                if len(move.reversal_times) >= MIN_REVERSAL_COUNT:
+                if len(move.reversal_times) >= min_reversal_count:
                     move.adopted_values[name] = values[name]
         move.replace_target(move.target)
 

@@ -27,6 +27,7 @@ class Recovery:
         self._late_writes = LateWriteMonitor(context, actuator, tuner)
         self.process_started_at = -math.inf
         self._has_foreign_push = False
+        self._has_timed_out = False  # The tuner or the controller runs, although the move is unconfirmed.
         self._targets: list[Values] = []
         self._started_at = math.inf
         self._cap_time = math.inf  # Trials resume by then, even if the restore keeps failing.
@@ -54,7 +55,9 @@ class Recovery:
 
     def build_hold_marker(self) -> HoldMarker | None:
         """Return what a watchdog must know of an earlier incarnation's hold."""
-        if self._hold is None or self._has_tuner_resumed:
+        # An overdue marker would make a watchdog fight the controller, and hide its writes from the agent.
+        has_controller_resumed = self._context.has_controller and self._has_timed_out
+        if self._hold is None or self._has_tuner_resumed or has_controller_resumed:
             return None
         # A watchdog waits for a restore in progress, so that two ramps do not add up. Until then the cap
         # stays as it was, or each restart would extend it.
@@ -206,7 +209,7 @@ class Recovery:
                 and (actuator.move.failure_count or lacks_only_sample)
                 and context.poll_deadline(self._cap_time)
             ):
-                self.blocks_trials = False
+                self.blocks_trials, self._has_timed_out = False, True
                 if self._targets and (actuator.move.mismatch_count or actuator.move.awaits_source):
                     actuator.start_move(self._targets.pop(), ignores_dwell=True)
                 actuator.move.yields_to_writer = True
@@ -222,7 +225,7 @@ class Recovery:
         if self.is_active:
             self._late_writes.resumed_at = context.now
         self._started_at, self._hold = math.inf, None
-        self.blocks_trials = self._has_foreign_push = False
+        self.blocks_trials = self._has_foreign_push = self._has_timed_out = False
         if self._late_writes.poll_overwrite():
             actuator.start_move(tuner.compute_values(context), ignores_dwell=True)
             self._started_at = context.now

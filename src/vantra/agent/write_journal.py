@@ -69,6 +69,12 @@ class WriteJournal:
         if self._record and not (call and (call.finished_at is None or call.arguments[0] is self._record)):
             self._call = self._context.start_call(CallKind.SAVE_LAST_WRITE, self._record)
 
+    def find_other_write_time(self, call: Call) -> float:
+        """Return the start of the last write that `call` has found, if another process made it."""
+        record = call.last_write
+        is_other = record is not None and not (self._record and record.started_at <= self._record.started_at)
+        return record.started_at if record and is_other else -math.inf
+
     def infer_reading(self, call: Call, adopted_at: float, includes_own_write: bool) -> Values | None:
         """Return the values in force after the read-back `call`, or None if no record shows them.
 

@@ -167,7 +167,7 @@ class SidecarApi:
 
     async def _end_trial(self, request: web.Request) -> web.Response:
         trial_id, read_started_at = request.match_info["id"], time.monotonic()
-        readings = await self._channels.read_values() if trial_id in self._trials else {}
+        readings = await self._read_channels() if trial_id in self._trials else {}
         if trial_id not in self._trials:
             raise web.HTTPNotFound(
                 text=f"trial {trial_id!r} is unknown, ended or expired; discard its result"
@@ -190,8 +190,12 @@ class SidecarApi:
             }
         )
 
+    async def _read_channels(self) -> dict[str, float | None]:
+        """A client that disconnects must not make a source look overdue."""
+        return await asyncio.shield(self._channels.read_values())
+
     async def _get_readings(self, request: web.Request) -> web.Response:
-        return _build_response(await self._channels.read_values())
+        return _build_response(await self._read_channels())
 
     async def _record_parameters(self, request: web.Request) -> web.Response:
         parameters = msgspec.json.decode(await request.read(), type=Values)
