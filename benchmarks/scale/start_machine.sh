@@ -4,7 +4,7 @@ set -eu
 usage="usage: start_machine.sh CLUSTER OUTPUT node INDEX DATA_DIRECTORY [OPTION...]
        start_machine.sh CLUSTER OUTPUT load SCENARIO STATE_DIRECTORY [OPTION...]
        start_machine.sh CLUSTER OUTPUT sweep FIRST_LOAD_MACHINE PLANT_PORT RECORD_DIRECTORY [OPTION...]
-The options are those of \`vantra node\`, \`vantra load start\` and measure_service.py."
+The options are those of \`vantra node\`, \`vantra load start\` and measure_service.py. A sweep with fleet changes needs SCENARIO=DIRECTORY."
 [ $# -ge 5 ] || { echo "$usage" >&2; exit 2; }
 cluster=$1 output=$2 role=$3 scripts=$(dirname "$0")
 mkdir -p "$output"
@@ -31,7 +31,7 @@ load)
     start_process usage.jsonl python3 "$scripts/monitor_processes.py" $!
     ;;
 sweep)
-    start_process sweep.log python3 -m vantra load sweep --machines "$4" --port "$5" --output "$6"
+    start_process sweep.log python3 -m vantra load sweep --machines "$4" --port "$5" --output "$6" ${SCENARIO:+--scenario "$SCENARIO"}
     . "$cluster/client/reader.env"
     start_process service.jsonl python3 "$scripts/measure_service.py" "${@:7}"
     start_process rounds.jsonl python3 "$scripts/monitor_store.py" rounds "$cluster/node-0"

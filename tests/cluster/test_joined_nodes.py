@@ -1,12 +1,17 @@
 """Coordinator-only nodes, as real processes."""
 
 import asyncio
+import re
 import shutil
-from contextlib import suppress
+from contextlib import AsyncExitStack, closing, suppress
 
+import aiohttp
 import pytest
 
 from tests.cluster.harness import create_node_cluster, run_vantra, wait_until
+from tests.coordinator.sweep_harness import build_fleet
+from tests.coordinator.test_partitions import build_chain
+from vantra.agent.websocket import WebSocketConnector
 from vantra.api.client import ApiClient
 from vantra.api.credentials import Role, issue_credential
 from vantra.api.errors import ApiError
@@ -14,7 +19,14 @@ from vantra.cluster.certificates import list_certificate_hosts
 from vantra.cluster.config import load_node_config
 from vantra.cluster.local import allocate_addresses
 from vantra.cluster.node_addition import add_nodes
+from vantra.coordinator.membership.node_registry import PLACEMENT_CODEC, PLACEMENT_KEY
+from vantra.fleet.topology import Topology
+from vantra.planning.sweeps.graph_cut import assign_resources
+from vantra.planning.sweeps.partitions import find_partition_number
+from vantra.planning.sweeps.placement import rank_nodes
+from vantra.protocol.messages import FEATURE_LEVEL, Hello, Welcome
 from vantra.store.format import FORMAT_KEY
+from vantra.store.partitions import CutOptions, PartitionRecord, save_partitions
 
 
 def add_node(cluster, directory=None):
@@ -106,3 +118,63 @@ async def test_later_node_with_the_same_name_ends_the_workers_of_the_earlier_one
         cluster.start_nodes(2)
         await cluster.wait_for_message(1, "runs no worker")
         assert "runs no worker" not in cluster.read_log(2)
+
+
+async def test_agents_are_routed_and_a_drain_moves_those_with_and_without_routes(tmp_path, monkeypatch):
+    """An agent with one endpoint stands for one behind a load balancer, or of an earlier release."""
+    async with create_node_cluster(tmp_path / "cluster", node_count=1) as cluster, AsyncExitStack() as stack:
+        urls = [get_url(cluster, 0), *(add_node(cluster) for _ in range(4))]
+        cluster.start_nodes(*range(5), worker_count=1)
+        client, key = open_client(cluster, 0), cluster.configs[0].read_signing_key()
+        await wait_for_response(client, "/v1/nodes", lambda x: [y["state"] for y in x] == ["serving"] * 5)
+        loops = build_chain(30, is_ring=True)
+        await client.put("/v1/fleet", build_fleet(loops))
+        topology = Topology(build_fleet(loops))
+        assignment = assign_resources(topology, {}, 6, 1.0)
+        await save_partitions(
+            cluster.store, PartitionRecord(CutOptions(6, 1.0, 1.0, None, ()), 1, assignment), []
+        )
+        session = await stack.enter_async_context(aiohttp.ClientSession())
+        endpoints = {}  # By loop id, of its session.
+
+        async def run_agent(loop_id, agent_urls):
+            connector = WebSocketConnector(
+                agent_urls, issue_credential(key, Role.LOOP, loop_id), session=session
+            )
+            while True:
+                with suppress(OSError):
+                    connection = await connector.connect()
+                    connection.send(Hello(loop_id, "agent", feature_level=FEATURE_LEVEL))
+                    with closing(connection):
+                        while True:
+                            if isinstance(await connection.receive(), Welcome):
+                                endpoints[loop_id] = connection.endpoint
+                await asyncio.sleep(0.1)
+
+        for index, loop in enumerate(loops):
+            stack.callback(asyncio.create_task(run_agent(loop.id, urls if index else urls[3:])).cancel)
+
+        async def has_expected_endpoints(name_count):
+            entry = await cluster.store.get(PLACEMENT_KEY)
+            nodes = PLACEMENT_CODEC.decode(entry.value).nodes if entry else {}
+            return len({name for names in nodes.values() for name in names}) == name_count and all(
+                endpoints.get(x.id)
+                == urls[int(rank_nodes(x.id, nodes[find_partition_number(x, assignment)])[0][-1])]
+                for x in loops[1:]
+            )
+
+        await wait_until(lambda: has_expected_endpoints(5))
+        index = urls.index(await wait_until(lambda: endpoints.get(loops[0].id)))
+        monkeypatch.setenv("VANTRA_ENDPOINTS", ",".join(urls))
+        monkeypatch.setenv("VANTRA_CREDENTIAL", issue_credential(key, Role.OPERATOR, "operator"))
+        assert await run_vantra("nodes", "drain", f"node-{index}") == (
+            0,
+            f"node-{index} is drained, and can be stopped.\n",
+        )
+        await wait_until(lambda: urls[index] not in endpoints.values())
+        await wait_until(lambda: has_expected_endpoints(4))
+        with pytest.raises(ApiError, match="is draining"):
+            await open_client(cluster, index).get("/readyz")
+        assert re.search(rf"node-{index} +drained +1 +0 +0", (await run_vantra("nodes", "list"))[1])
+        assert (await run_vantra("nodes", "resume", f"node-{index}"))[0] == 0
+        await wait_until(lambda: has_expected_endpoints(5))

@@ -13,11 +13,13 @@ import aiohttp
 import msgspec
 
 from vantra.agent.endpoints import parse_endpoints
+from vantra.agent.routes import RouteTracker
 from vantra.protocol.messages import (
     AGENT_PATH,
     AgentMessage,
     CoordinatorMessage,
     Fragment,
+    Hello,
     Rebalance,
     decode_coordinator_message,
     encode_message,
@@ -53,12 +55,17 @@ class EndpointQueue:
         # A shuffle, unlike a random rotation, spreads a failed node's agents over all other nodes.
         self.endpoints = random.SystemRandom().sample(endpoints, len(endpoints))
         self.hedge_seconds = HEDGE_SECONDS
+        self.routes = RouteTracker(endpoints)
         self._home_endpoint = self.endpoints[0]
 
     def prepare_rebalance(self) -> None:
         """Try the first choice again, since those are evenly spread, and its node may have recovered."""
         self.hedge_seconds = REBALANCE_HEDGE_SECONDS
         self.endpoints.sort(key=lambda endpoint: endpoint != self._home_endpoint)
+
+    def apply_route(self, message: CoordinatorMessage) -> None:
+        if route := self.routes.read_route(message):
+            self.endpoints[:] = dict.fromkeys([*route, *self.endpoints])
 
     def move_to_end(self, endpoint: str) -> None:
         self.endpoints.remove(endpoint)
@@ -86,6 +93,8 @@ class WebSocketConnection:
         self._is_closed = False
 
     def send(self, message: AgentMessage) -> None:
+        if isinstance(message, Hello):
+            message = self._queue.routes.complete_hello(message, self.endpoint)
         if not self._is_closed:
             self._frames.append(encode_message(message))
             if len(self._frames) == 1:
@@ -124,6 +133,7 @@ class WebSocketConnection:
             raise ConnectionError(f"{self.endpoint}: invalid message: {error}") from error
         if isinstance(message, Rebalance):
             self._queue.prepare_rebalance()
+        self._queue.apply_route(message)
         return message
 
     def close(self) -> None:

@@ -120,6 +120,8 @@ async def connect_agent(context: RequestContext) -> web.StreamResponse:
     """Upgrade to the agent WebSocket. The connection speaks only for the credential's loop."""
     access, metrics, principal = context.services.access, context.services.metrics, context.principal
     limits = context.services.loop_limits[principal.subject]
+    if context.coordinator.router.is_draining and context.coordinator.is_ready:
+        raise ApiError(503, "not_ready", "the node is draining")
     if not limits.admit_connection():
         raise ApiError(429, "too_many_requests", f"loop={principal.subject!r} exceeds its message rate")
     socket = web.WebSocketResponse(

@@ -78,5 +78,5 @@ class MemoryReclaimer:
     def _is_round_near(self) -> bool:
         clock = self._coordinator.service_clock
         now, margin = clock.get_time(), ROUND_MARGIN_SECONDS * clock.speed
-        plans = (active_round.index.plan for active_round in self._coordinator.rounds.rounds.values())
+        plans = (x.outline for x in self._coordinator.rounds.rounds.values() if x.is_loaded)
         return any(plan.start - margin < now < plan.end + margin for plan in plans)

@@ -23,12 +23,15 @@ class PeerAddresses:
         client: PeerClient,
         forwarder: StopForwarder,
         configured_urls: Mapping[str, str],
+        own_url: str,
         cache_path: Path,
     ) -> None:
         self._coordinator = coordinator
         self._client = client
         self._forwarder = forwarder
         self._configured_urls = configured_urls
+        self._forwarded_urls = forwarder.peer_urls  # The configured ones, which need no names.
+        self._own_url = own_url
         self._cache_path = cache_path
         self._joined_urls: dict[str, str] = {}
         self._set_joined_urls(self._read_cache())
@@ -41,7 +44,7 @@ class PeerAddresses:
             return {}
 
     def _apply_registry(self) -> None:
-        if (joined_urls := self._coordinator.nodes.get_joined_urls()) != self._joined_urls:
+        if (joined_urls := self._coordinator.nodes.joined_urls) != self._joined_urls:
             self._set_joined_urls(joined_urls)
             try:
                 write_atomically(self._cache_path, msgspec.json.encode(joined_urls))
@@ -49,12 +52,11 @@ class PeerAddresses:
                 logger.warning("Cannot write %s: %s", self._cache_path, error)
 
     def _set_joined_urls(self, joined_urls: dict[str, str]) -> None:
-        if joined_urls == self._joined_urls:
-            return
         self._joined_urls = joined_urls
         urls = dict(self._configured_urls)
         for name in sorted(joined_urls.keys() - {self._client.node_name, *urls}):
             urls[name] = joined_urls[name]
         self._client.set_peer_urls(urls)
-        self._forwarder.set_peer_urls(urls.values())
+        self._forwarder.set_peer_urls(dict.fromkeys([*self._forwarded_urls, *urls.values()]))
+        self._coordinator.router.set_endpoints(urls | {self._client.node_name: self._own_url})
         self._coordinator.peers.refresh_node_names()

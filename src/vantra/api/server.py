@@ -91,7 +91,9 @@ async def open_worker(
         settings, store, probe_member, get_access_error, node_credential, peer_client, item_store, undo_log
     )
     cache_path = Path(settings.state_directory, JOINED_NODES_FILE)
-    PeerAddresses(services.coordinator, peer_client, services.stop_forwarder, peer_urls, cache_path)
+    PeerAddresses(
+        services.coordinator, peer_client, services.stop_forwarder, peer_urls, settings.api_url, cache_path
+    )
     runner = web.AppRunner(
         create_application(services),
         access_log=None,

@@ -45,6 +45,7 @@ class ServerSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     role: CoordinatorRole = CoordinatorRole.COMBINED
     host: str = "127.0.0.1"
     port: int
+    api_url: str = ""  # As the agents dial it.
     signing_key: str
     can_replace_key: bool = False  # Whether `signing_key` may differ from the cluster's.
     # Durable, and shared by the workers of one node: local emergency stops and metrics.

@@ -96,6 +96,7 @@ def create_worker_process(
         worker_index=worker_index,
         host=config.bind_host,
         port=config.address.api_port,
+        api_url=config.cluster.format_api_url(config.address),
         signing_key=config.read_signing_key(),
         state_directory=str(config.data_directory / "state"),
         etcd_endpoints=config.etcd_endpoints,

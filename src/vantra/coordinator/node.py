@@ -35,6 +35,8 @@ from vantra.coordinator.membership.wall_clock_vote import WallClockVote
 from vantra.coordinator.owner_requests import OwnerRequests
 from vantra.coordinator.plans import Plans
 from vantra.coordinator.priority_claims import PriorityClaims
+from vantra.coordinator.replication.drains import NodeDrains
+from vantra.coordinator.replication.handoff import EvidenceHandoff
 from vantra.coordinator.replication.members import Members
 from vantra.coordinator.replication.peers import Peers, PeerTransport, SingleNodeTransport
 from vantra.coordinator.replication.reconciliation import Reconciler
@@ -54,6 +56,8 @@ from vantra.coordinator.safety.stops import Stops
 from vantra.coordinator.safety.suspect_pushes import SuspectPushes
 from vantra.coordinator.safety.violations import ViolationRecorder
 from vantra.coordinator.sessions.connections import AgentConnection, Connections
+from vantra.coordinator.sessions.placement import PlacementPublisher
+from vantra.coordinator.sessions.routing import AgentRouter
 from vantra.coordinator.sessions.session import SessionServices
 from vantra.coordinator.statistics import Statistics
 from vantra.coordinator.sweeps.driver import SweepDriver
@@ -131,12 +135,16 @@ class Coordinator:
         )
         self.rounds = RoundFeed(store, self.fleets, run_blocking)
         self.nodes = NodeRegistry(store)
+        self.nodes.add_listener(lambda: peers.set_draining_names(self.nodes.drains))
+        self.drains = NodeDrains(store, self.nodes, peers, self.audit)
+        self.router = AgentRouter(store, self.nodes, peers, timing)
         self._members = Members(store, self.election, peers, timing)
         item_store = item_store or ItemStore()
         self._replicas = Replicas(peers, item_store, run_blocking, self.statistics, timing)
         self.reconciler = Reconciler(
             store, self.fleets, peers, self._members, self._replicas, item_store, run_blocking, timing
         )
+        self._handoff = EvidenceHandoff(store, self.nodes, peers, self._replicas, item_store, run_blocking)
         self.receivers = ReceiverRepository(store, self._replicas)
         self.receiver_changes = ReceiverChanges(peers, self.receivers, self.fleets, run_blocking)
         self.policy_updates = PolicyUpdates(peers, self.receivers, self.fleets, run_blocking)
@@ -286,11 +294,15 @@ class Coordinator:
             self.faults,
             self._observations,
             self._recommendations,
+            self.router,
             self.statistics,
             self.tasks,
             timing,
         )
         self.connections = Connections(session_services, self._ready.is_set)
+        self.election.get_load = lambda: (self.connections.session_count, self.router.is_draining)
+        if role is CoordinatorRole.SERVER:  # The others may plan, which takes the reservations of all rounds.
+            self.rounds.should_load = self.connections.needs_round
 
     @property
     def is_readable(self) -> bool:
@@ -343,6 +355,7 @@ class Coordinator:
                     self.leases,
                     self._observations,
                     self.nodes,
+                    self.router,
                     self._members,
                     self._replicas,
                     self._store_latencies,
@@ -360,6 +373,7 @@ class Coordinator:
                     for job in (
                         self.reconciler.run,
                         partial(own_partitions, self, self._rng),
+                        self._handoff.run,
                         partial(free_space_periodically, self.store, self.election, self._heartbeat_seconds),
                     ):
                         group.create_task(supervise_job(job))
@@ -399,6 +413,7 @@ class Coordinator:
         async with asyncio.TaskGroup() as group:
             for job in (
                 partial(self._members.publish_members, leadership),
+                partial(self._publish_placement, leadership),
                 partial(self._maintenance.run, leadership),
                 partial(prune_periodically, self.store, self.fleets),
                 self.restores.follow_fleet,
@@ -406,6 +421,9 @@ class Coordinator:
                 partial(self.drive_sweeps, leadership),
             ):
                 group.create_task(supervise_job(job))
+
+    async def _publish_placement(self, leadership: Leadership) -> None:
+        await PlacementPublisher(self.store, self.nodes, self.peers, self.timing, leadership.fence).run()
 
     def _apply_fleet(self) -> None:
         topology = self.fleets.topology

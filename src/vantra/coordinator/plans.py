@@ -4,6 +4,7 @@ from vantra.coordinator.fleet_registry import FleetRegistry
 from vantra.coordinator.membership.election import EPOCH_KEY, TIMELINE_KEY, Election
 from vantra.coordinator.round_feed import RoundFeed
 from vantra.experiment.round_index import RoundIndex
+from vantra.fleet.model import Loop
 from vantra.fleet.topology import Topology
 from vantra.store.interface import Compare
 
@@ -25,6 +26,10 @@ class Plans:
 
     def list_rounds(self) -> list[RoundIndex]:
         return [active_round.index for active_round in self.feed.rounds.values()]
+
+    def list_loop_rounds(self, loop: Loop) -> list[RoundIndex]:
+        """Like `list_rounds`, but it may omit those that have nothing for `loop`."""
+        return [x.index for x in self.feed.rounds.values() if x.may_concern(loop.id, loop.resources)]
 
     def is_active(self, round_id: int) -> bool:
         """Return whether the round may push.

@@ -1,16 +1,20 @@
-"""Every node's in-memory copy of the unfinished rounds."""
+"""A worker's copy of the unfinished rounds. One that concerns none of its agents stays compressed."""
 
 import asyncio
+from collections.abc import Callable, Iterable, Set
 from contextlib import aclosing
 
 from vantra.coordinator.fleet_registry import FleetRegistry, FleetVersion
 from vantra.coordinator.tasks import Observable, RunBlocking, run_inline
 from vantra.experiment.round_index import RoundIndex
+from vantra.experiment.round_outline import RoundOutline
+from vantra.store.chunks import compress_value, decompress_value
 from vantra.store.codec import SkipCorruptRecord
-from vantra.store.interface import Change, Compare, Store, StoreError
+from vantra.store.interface import Change, Compare, Entry, Store, StoreError
 from vantra.store.mirror import CORRUPT_RETRY_SECONDS, RETRY_SECONDS, follow_prefix
 from vantra.store.rounds import (
     HEADER_CODEC,
+    PLAN_CODEC,
     ROUND_COUNTER_KEY,
     ROUND_PREFIX,
     RoundRepository,
@@ -21,9 +25,13 @@ from vantra.store.rounds import (
 
 
 class ActiveRound:
-    def __init__(self, fleet: FleetVersion, index: RoundIndex, revision: int) -> None:
+    def __init__(
+        self, fleet: FleetVersion, outline: RoundOutline, content: RoundIndex | bytes, revision: int
+    ) -> None:
+        """`content` is the index of the plan, or its compressed record."""
         self.fleet = fleet
-        self.index = index
+        self.outline = outline
+        self._content = content
         self.cancelled_at: float | None = None
         self.cancelled_experiments: dict[str, float] = {}  # As in `RoundHeader`.
         self.held_quota: int | None = None  # As in `RoundHeader`.
@@ -31,9 +39,29 @@ class ActiveRound:
         self.is_finished = False
         self.is_closed = asyncio.Event()  # Cancelled or finished.
         # True until the round or another of its experiments is cancelled, or the round is finished.
-        self.open_guard = Compare(get_header_key(index.plan.id), revision)
+        self.open_guard = Compare(get_header_key(outline.id), revision)
         # True until the round is finished. Observations that arrive later are discarded.
-        self.retained_guard = Compare(get_plan_key(index.plan.id), revision)
+        self.retained_guard = Compare(get_plan_key(outline.id), revision)
+
+    @property
+    def is_loaded(self) -> bool:
+        return isinstance(self._content, RoundIndex)
+
+    @property
+    def index(self) -> RoundIndex:
+        """Loading it blocks for about 20 ms in a partition of 5,000 loops. See `may_concern`."""
+        if not isinstance(self._content, RoundIndex):
+            self._content = RoundIndex(
+                self.fleet.topology, PLAN_CODEC.decode(decompress_value(self._content))
+            )
+        return self._content
+
+    def may_concern(self, loop_id: str, resources: Iterable[str]) -> bool:
+        """Return False only if the round is not loaded, and has nothing for the loop with `resources`."""
+        if self.is_loaded or not self.outline.resources.isdisjoint(resources):
+            return True
+        planned = self.fleet.topology.loops.get(loop_id)
+        return planned is not None and not self.outline.resources.isdisjoint(planned.resources)
 
     @property
     def is_cancelled(self) -> bool:
@@ -50,6 +78,8 @@ class RoundFeed(Observable[[ActiveRound]]):
         super().__init__()
         self.repository = RoundRepository(store)
         self.rounds: dict[int, ActiveRound] = {}
+        # Takes a new round's resources. Any other round is loaded at the first use of its index.
+        self.should_load: Callable[[Set[str]], bool] = lambda _: True
         self._store = store
         self.fleets = fleets
         self._run_blocking = run_blocking
@@ -107,8 +137,7 @@ class RoundFeed(Observable[[ActiveRound]]):
                 if header.fleet_version > self.fleets.version:  # Its sessions need their loops' new entries.
                     await self.fleets.load_current()
                 fleet = await self.fleets.load_version(header.fleet_version)
-                index = await self._run_blocking(RoundIndex, fleet.topology, await decode_plan(entry.value))
-                active_round = self.rounds[round_id] = ActiveRound(fleet, index, entry.revision)
+                active_round = self.rounds[round_id] = await self._build_round(fleet, entry)
             active_round.cancelled_at, active_round.is_futile = header.cancelled_at, header.is_futile
             active_round.cancelled_experiments = header.cancelled_experiments
             active_round.held_quota = header.held_quota
@@ -119,3 +148,11 @@ class RoundFeed(Observable[[ActiveRound]]):
         if active_round.is_cancelled or active_round.is_finished:
             active_round.is_closed.set()
         self._notify_listeners(active_round)
+
+    async def _build_round(self, fleet: FleetVersion, entry: Entry) -> ActiveRound:
+        plan = await decode_plan(entry.value)
+        outline = RoundOutline(fleet.topology, plan)
+        if self.should_load(outline.resources):
+            index = await self._run_blocking(RoundIndex, fleet.topology, plan)
+            return ActiveRound(fleet, outline, index, entry.revision)
+        return ActiveRound(fleet, outline, compress_value(entry.value), entry.revision)

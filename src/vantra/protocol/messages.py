@@ -5,6 +5,7 @@ answered, and every handler is idempotent. Times are service time unless named `
 """
 
 import math
+import zlib
 
 import msgspec
 
@@ -20,6 +21,11 @@ AGENT_PATH = "/v1/agent"
 
 # A smaller amplitude restarts a pair's tests, which the last digits of a reading must not do.
 APPLIED_FRACTION_DIGITS = 2
+
+
+def compute_endpoint_id(url: str) -> int:
+    """Return the short form of a node's address, for `Hello.endpoint_ids` and routes."""
+    return zlib.crc32(url.lower().rstrip("/").encode())
 
 
 class Message(msgspec.Struct, frozen=True, tag=True):
@@ -49,6 +55,7 @@ class Hello(Message, frozen=True):
     keeps_stop_session: bool = False  # Whether the agent applies `NotReady.ends_session`.
     offline_seconds: float = 0.0  # Like `unseen_seconds` in a later session: the time since the previous one.
     accepts_fragments: bool = False  # Whether the agent's transport joins `Fragment` messages.
+    endpoint_ids: tuple[int, ...] = ()  # Of the nodes that the agent can dial, if it follows routes.
 
     @property
     def is_outdated(self) -> bool:
@@ -199,8 +206,16 @@ class NotReady(Message, frozen=True):
     rejection_reason: str = ""
 
 
+class Route(Message, frozen=True):
+    """Advice for an agent with `Hello.endpoint_ids`. It is not acknowledged, and a later one replaces it."""
+
+    route: tuple[int, ...]  # Those of the ids to try first if this connection fails.
+
+
 class Rebalance(Message, frozen=True):
-    """The connection is about to close because its worker has too many agents, not because of a failure."""
+    """The connection is about to close because another worker should serve the agent. Nothing has failed."""
+
+    route: tuple[int, ...] = ()  # As in `Route`.
 
 
 class Fragment(Message, frozen=True):
@@ -325,6 +340,7 @@ AgentMessage = (
 CoordinatorMessage = (
     Welcome
     | NotReady
+    | Route
     | Rebalance
     | Fragment
     | Rejected

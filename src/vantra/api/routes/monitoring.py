@@ -102,6 +102,8 @@ async def check_readiness(context: RequestContext) -> Health:
         if context.services.get_access_error():  # This route is public, so it names no endpoint.
             message = "authentication with etcd failed; the node's log has the reason"
         raise ApiError(503, "not_ready", message)
+    if context.coordinator.router.is_draining:
+        raise ApiError(503, "not_ready", "the node is draining")
     await asyncio.wait_for(context.services.store.get("ready"), _STORE_TIMEOUT_SECONDS)
     if probe_member := context.services.probe_member:
         try:

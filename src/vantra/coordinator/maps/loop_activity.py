@@ -70,6 +70,7 @@ class LoopActivity:
         experiments = {
             x.id: (x, active_round.index.topology.loops[x.sender].resources)
             for active_round in list(self._rounds.rounds.values())
+            if active_round.may_concern("", resources)
             for x in active_round.index.list_experiments_on(resources, "")
             if x.start <= now
         }

@@ -57,11 +57,13 @@ class Heartbeat(msgspec.Struct, frozen=True, array_like=True):
     unix_time: float
     role: CoordinatorRole = CoordinatorRole.COMBINED
     node_name: str = ""
+    session_count: int = 0
+    is_draining: bool = False
 
 
 TIME_CODEC = Codec(TimeRecord)
 EPOCH_CODEC = Codec(Epoch)
-_HEARTBEAT_CODEC = Codec(Heartbeat)
+HEARTBEAT_CODEC = Codec(Heartbeat)
 
 
 def _decode_state(key: str, value: bytes, codec: Codec[Record]) -> Record | None:
@@ -92,6 +94,7 @@ class Election(Observable[[]]):
         self.record: TimeRecord | None = None
         self.leadership: Leadership | None = None
         self.quorum = quorum
+        self.get_load: Callable[[], tuple[int, bool]] = lambda: (0, False)  # The last fields of a heartbeat.
         self._store = store
         self._clock = clock
         self._rng = rng
@@ -142,8 +145,9 @@ class Election(Observable[[]]):
             clock.get_unix_time(),
             self._role,
             self._wall_clock_vote.node_name,
+            *self.get_load(),
         )
-        return Put(NODE_PREFIX + self.node, _HEARTBEAT_CODEC.encode(heartbeat))
+        return Put(NODE_PREFIX + self.node, HEARTBEAT_CODEC.encode(heartbeat))
 
     async def run(self, lead: Callable[[Leadership], Coroutine[Any, Any, None]]) -> None:
         """Take part in elections. `lead` runs during each term and is cancelled at its end."""
@@ -163,7 +167,7 @@ class Election(Observable[[]]):
     ) -> None:
         logger.info("Node %s is the leader", self.node)
         async with asyncio.TaskGroup() as group:
-            heartbeats = Mirror(self._store, NODE_PREFIX, _HEARTBEAT_CODEC.decode, self._record_heartbeat)
+            heartbeats = Mirror(self._store, NODE_PREFIX, HEARTBEAT_CODEC.decode, self._record_heartbeat)
             self._heartbeats, self._corrupt_nodes = heartbeats.values, heartbeats.corrupt_names
             group.create_task(heartbeats.run())
             await heartbeats.wait_until_loaded()
@@ -204,7 +208,7 @@ class Election(Observable[[]]):
         unix_times = {}
         for entry in sorted(page.entries, key=lambda entry: entry.revision):
             is_new = entry.revision > self._state.revision and entry.key != NODE_PREFIX + self.node
-            if is_new and (heartbeat := decode_optional(entry, _HEARTBEAT_CODEC.decode)):
+            if is_new and (heartbeat := decode_optional(entry, HEARTBEAT_CODEC.decode)):
                 unix_times[heartbeat.node_name or entry.key] = heartbeat.unix_time
         saved_time = self.record.service_time if self.record and self._clock.speed == 1 else None
         return self._wall_clock_vote.choose_time(self._clock.get_unix_time(), unix_times, saved_time)
@@ -250,7 +254,10 @@ class Election(Observable[[]]):
         if self.leadership and self.record:
             record = msgspec.structs.replace(
                 self._clock.build_next_record(self.record, self._receipts, self._state.revision),
-                server_count=sum(x.role is not CoordinatorRole.PLANNER for x in self._heartbeats.values()),
+                server_count=sum(
+                    x.role is not CoordinatorRole.PLANNER and not x.is_draining
+                    for x in self._heartbeats.values()
+                ),
             )
             await self._commit(
                 [self.leadership.fence], [*operations, Put(TIME_KEY, TIME_CODEC.encode(record))]

@@ -68,13 +68,14 @@ class PeerMethod(Generic[Request, Response]):
 
 
 class Peers(Observable[[]]):
-    """Listeners are called when `node_names` changes."""
+    """Listeners are called when `node_names`, `live_names` or `draining_names` changes."""
 
     def __init__(self, transport: PeerTransport, timing: CoordinatorTiming) -> None:
         super().__init__()
         self.node_name = transport.node_name
         self.node_names = sorted({transport.node_name, *transport.peer_names})
         self.live_names = set(self.node_names)
+        self.draining_names: set[str] = set()  # They answer requests, and get no new work or copies.
         self._transport = transport
         self._timing = timing
         self._handlers: dict[str, tuple[PeerMethod[Any, Any], Callable[[Any], Awaitable[Any]]]] = {}
@@ -98,8 +99,17 @@ class Peers(Observable[[]]):
             self._backoff_ends.pop(name, None)
         for name in sorted(previous - self.live_names):
             expire_timeouts(self._timeouts[name])
+        self._notify_listeners()
+
+    def set_draining_names(self, names: Collection[str]) -> None:
+        if set(names) != self.draining_names:
+            self.draining_names = set(names)
+            self._notify_listeners()
 
     def is_available(self, node_name: str) -> bool:
+        return self.is_reachable(node_name) and node_name not in self.draining_names
+
+    def is_reachable(self, node_name: str) -> bool:
         return node_name in self.live_names and not self._is_backing_off(node_name)
 
     def rank_nodes(self, key: str) -> list[str]:
@@ -107,8 +117,9 @@ class Peers(Observable[[]]):
         return list(_rank_nodes(tuple(self.node_names), key))
 
     def rank_available_nodes(self, key: str) -> list[str]:
-        """The result always contains this node."""
-        return list(filter(self.is_available, self.rank_nodes(key)))
+        """The result always contains this node. It is the last if it drains."""
+        names = list(filter(self.is_available, self.rank_nodes(key)))
+        return names if self.node_name in names else [*names, self.node_name]
 
     async def call_method(
         self, node_name: str, method: PeerMethod[Request, Response], request: Request
@@ -129,7 +140,7 @@ class Peers(Observable[[]]):
                 )
             response = method.decode_response(data)
         except (StoreUnavailableError, TimeoutError, msgspec.DecodeError) as error:
-            if self.is_available(node_name):
+            if self.is_reachable(node_name):
                 logger.warning("Node %s failed the request %s: %r", node_name, method.name, error)
             backoff_seconds = BACKOFF_QUORUM_TIMEOUTS * quorum_seconds
             self._backoff_ends[node_name] = asyncio.get_running_loop().time() + backoff_seconds

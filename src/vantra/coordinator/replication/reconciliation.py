@@ -132,6 +132,7 @@ class Reconciler:
         self, records: list[BundleRecord], roots: dict[str, Entry], members: set[str]
     ) -> bool:
         """Fetch this node's share among `members`. Return whether each bundle is fetched or lost."""
+        members = members - self._peers.draining_names
         peers, present = self._peers, {BundleName(record.key, record.root) for record in records}
 
         def list_missing_roots() -> list[Entry]:
@@ -164,6 +165,6 @@ class Reconciler:
         if bundle:
             # No delayed save has a later guard, so none can delete this copy.
             return BundleWrite(bundle, Compare(root.key, root.revision - 1), root.value)
-        if all(map(self._peers.is_available, self._peers.live_names)):
+        if all(map(self._peers.is_reachable, self._peers.live_names)):
             self._lost_names.add(name)
         return None

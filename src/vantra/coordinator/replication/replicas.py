@@ -68,7 +68,7 @@ class Replicas:
         candidates, missing_count = self._peers.rank_available_nodes(write.bundle.key), REPLICA_COUNT
         while missing_count and candidates:
             targets, candidates = candidates[:missing_count], candidates[missing_count:]
-            missing_count -= sum(await asyncio.gather(*(self._save_copy(x, write, base) for x in targets)))
+            missing_count -= sum(await asyncio.gather(*(self.save_copy(x, write, base) for x in targets)))
         if missing_count == REPLICA_COUNT:
             raise StoreUnavailableError(f"no node can save the bundle with key={write.bundle.key!r}")
 
@@ -78,7 +78,7 @@ class Replicas:
         for _ in range(MAX_READ_ATTEMPTS):
             unreachable_nodes = []
             ranking = peers.rank_nodes(name.key)
-            for node in sorted(ranking, key=lambda x: (x != peers.node_name, not peers.is_available(x))):
+            for node in sorted(ranking, key=lambda x: (x != peers.node_name, not peers.is_reachable(x))):
                 try:
                     if (bundle := await self._reads[node].submit_item(name)) and bundle.is_intact():
                         return bundle
@@ -114,7 +114,7 @@ class Replicas:
             self._reads[name] = Batcher(partial(self._read_batch, name))
             self._new_names.put_nowait(name)
 
-    async def _save_copy(self, node: str, write: BundleWrite, base: Bundle | None) -> bool:
+    async def save_copy(self, node: str, write: BundleWrite, base: Bundle | None) -> bool:
         """A late node still gets the write, but the caller goes on to the next one."""
         timeout = asyncio.timeout(0 if node in self._late_nodes else None)
         try:
@@ -130,7 +130,7 @@ class Replicas:
             del self._write_timeouts[node][timeout]
 
     async def _write_batch(self, node: str, writes: list[BundleWrite]) -> list[bool]:
-        if not self._peers.is_available(node):  # It failed while these writes were queued.
+        if not self._peers.is_reachable(node):  # It failed while these writes were queued.
             raise StoreUnavailableError(f"node {node!r} has failed")
         timer = asyncio.get_running_loop().call_later(self._timing.heartbeat_seconds, self._mark_late, node)
         try:

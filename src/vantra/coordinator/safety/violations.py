@@ -132,17 +132,18 @@ class ViolationRecorder:
         presence.add_listener(self._record_alarms)
 
     def _retain_finished_round(self, active_round: ActiveRound) -> None:
-        index, topology = active_round.index, active_round.index.topology
+        outline, topology = active_round.outline, active_round.fleet.topology
         if not active_round.is_finished:
             return
         self._push_values.clear()
-        loops = filter(has_guardrail, map(topology.loops.__getitem__, index.list_affected_loops()))
+        loop_ids = {x for resource in outline.resources for x in topology.receivers_by_resource[resource]}
+        loops = filter(has_guardrail, map(topology.loops.__getitem__, loop_ids))
         delays = (compute_effect_delay(x, topology.settings, RECOVERY_TRIALS) for x in loops)
         if delay := max(delays, default=0.0):
-            self._finished_rounds[index.plan.id] = active_round, self._clock.get_time() + delay
+            self._finished_rounds[outline.id] = active_round, self._clock.get_time() + delay
             # A new session repeats the reports of this long.
             seconds = (delay + topology.settings.max_hold_seconds) / self._clock.speed
-            asyncio.get_running_loop().call_later(seconds, self._finished_rounds.pop, index.plan.id, None)
+            asyncio.get_running_loop().call_later(seconds, self._finished_rounds.pop, outline.id, None)
 
     def _record_alarms(self, loop_id: str) -> None:
         for alarm in self._presence.get_local_presence(loop_id).alarms:
@@ -217,7 +218,7 @@ class ViolationRecorder:
         """Yield the id, sender, amplitude, start and end of each push that may last until `since`."""
         rounds = (*(x for x, _ in self._finished_rounds.values()), *self._plans.feed.rounds.values())
         sorted_resources = sorted(resources)
-        for active_round in rounds:
+        for active_round in (x for x in rounds if x.may_concern(loop_id, resources)):
             for x in active_round.index.list_experiments_on(sorted_resources, loop_id):
                 loops, settings = active_round.index.topology.loops, active_round.index.topology.settings
                 ramp_seconds = loops[x.sender].compute_ramp_seconds()

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Set
 
 from msgspec.structs import replace
 
@@ -12,6 +12,7 @@ from vantra.coordinator.membership.presence import compute_process_id
 from vantra.coordinator.round_feed import ActiveRound
 from vantra.coordinator.safety.guardrails import has_guardrail
 from vantra.coordinator.scale import LARGE_LOOP_COUNT
+from vantra.coordinator.sessions.moves import RECONNECT_SECONDS, SessionMover
 from vantra.coordinator.sessions.session import Session, SessionServices
 from vantra.experiment.round_index import RoundIndex
 from vantra.fleet.validation import is_valid_identifier
@@ -29,20 +30,13 @@ logger = logging.getLogger(__name__)
 
 MAX_INCARNATION_LENGTH = 128
 MAX_HELLO_ROUNDS = 64
+MAX_HELLO_ENDPOINTS = 1024
 MAX_CONNECTIONS_PER_LOOP = 8
 # Delivering a round yields to lease requests after this many sessions.
 DELIVERY_BATCH_SIZE = 8
 # All nodes deliver at once, so a large round is spread over this fraction of the time until its start.
 DELIVERY_LEAD_FRACTION = 0.35
 MAX_DELIVERY_SECONDS = 5.0  # Event-loop time.
-# Agents stay where they are after a failover. So a worker above the first multiple of the mean moves
-# sessions away until it is below the second.
-MAX_LOAD_RATIO, TARGET_LOAD_RATIO = 1.15, 1.02
-MIN_EXCESS_SESSIONS = 100
-# Event-loop time: between two moves, between two searches for resting loops, and the longest move.
-MOVE_INTERVAL_SECONDS = 0.04
-MOVE_SEARCH_SECONDS = 1.0
-RECONNECT_SECONDS = 3.0
 # A rejected agent returns within 3.2 s, so a fleet that starts before its configuration would exceed the rate
 # of handshakes and lock out the operators. Unknown loops above this rate wait on their connections instead.
 REJECTIONS_PER_SECOND = 10
@@ -68,6 +62,8 @@ def _validate_hello(hello: Hello, authorized_loop: str | None) -> None:
         raise InvalidMessageError(
             f"incarnation must have 1 to {MAX_INCARNATION_LENGTH} characters, got {len(hello.incarnation)}"
         )
+    if (count := len(hello.endpoint_ids)) > MAX_HELLO_ENDPOINTS:
+        raise InvalidMessageError(f"endpoint_ids may have {MAX_HELLO_ENDPOINTS} items, got {count}")
     if len(hello.round_ids) > MAX_HELLO_ROUNDS:
         raise InvalidMessageError(f"round_ids may have {MAX_HELLO_ROUNDS} items, got {len(hello.round_ids)}")
 
@@ -143,7 +139,7 @@ class Connections:
         self._moving_loops: set[str] = set()
         self._unknown_sessions: set[Session] = set()  # Those that wait for their loop to join the fleet.
         self._bucket_full_at = -math.inf  # Of the token bucket for rejections, in event-loop time.
-        self._is_rebalancing = False
+        self._mover = SessionMover(services, self._connections, self._unknown_sessions, self._move_session)
         self._topology = services.plans.fleets.topology  # The last one that the sessions got.
         self._delivered_round_ids: set[int] = set()  # Of the rounds that are neither cancelled nor finished.
         services.plans.fleets.add_listener(self._apply_fleet)
@@ -156,7 +152,18 @@ class Connections:
     def session_count(self) -> int:
         return len(self._connections) - len(self._unknown_sessions)
 
+    def needs_round(self, resources: Set[str]) -> bool:
+        """Return whether a round on `resources` concerns this worker's agents, or those that may come."""
+        if self._services.router.serves_resources(resources):
+            return True
+        indexes = self._topology.senders_by_resource, self._topology.receivers_by_resource
+        members = (index.get(resource, ()) for resource in resources for index in indexes)
+        return not all(map(self._sessions_by_loop.keys().isdisjoint, members))
+
     def add_session(self, connection: AgentConnection, hello: Hello) -> None:
+        if self._services.router.is_draining and self._is_ready():
+            connection.disconnect()
+            return
         session = connection.session = Session(hello, connection.send_message, self._services)
         self._connections[session] = connection
         sessions = self._sessions_by_loop.setdefault(hello.loop, [])
@@ -221,6 +228,7 @@ class Connections:
             session.configure(loop, topology, epoch.id)
             if is_new:
                 self._publish_presence(loop.id, has_guardrail(loop))
+            self._mover.review_session(session)
         elif session not in self._unknown_sessions:
             session.cancel_rounds()
             self._refuse_unknown_loop(session)
@@ -265,6 +273,8 @@ class Connections:
             session.send_unacknowledged()
 
     def _start_delivery(self, active_round: ActiveRound) -> None:
+        if not active_round.is_loaded:  # A session that it concerns would have loaded it.
+            return
         index = active_round.index
         if active_round.is_closed.is_set():
             self._delivered_round_ids.discard(index.plan.id)
@@ -289,7 +299,7 @@ class Connections:
                     session.forget_round(index.plan.id)
             if count % DELIVERY_BATCH_SIZE == 0:
                 await asyncio.sleep(pause_seconds)
-        await self._rebalance_sessions()
+        await self._mover.rebalance_sessions()
 
     def _compute_delivery_seconds(self, index: RoundIndex) -> float:
         clock = self._services.clock
@@ -297,38 +307,6 @@ class Connections:
             return 0.0
         lead_seconds = max(0.0, index.plan.start - clock.get_time()) / clock.speed
         return min(DELIVERY_LEAD_FRACTION * lead_seconds, MAX_DELIVERY_SECONDS)
-
-    def _compute_mean_load(self) -> float:
-        record = self._services.election.record
-        return (
-            self._services.presence.online_count / record.server_count
-            if record and record.server_count
-            else math.inf
-        )
-
-    async def _rebalance_sessions(self) -> None:
-        """Move the excess sessions of resting loops. The newest go first: they came from a failed node."""
-        mean = self._compute_mean_load()
-        if self._is_rebalancing or self.session_count <= max(
-            MAX_LOAD_RATIO * mean, mean + MIN_EXCESS_SESSIONS
-        ):
-            return
-        self._is_rebalancing = True
-        try:
-            while (excess_count := self.session_count - TARGET_LOAD_RATIO * mean) >= 1:
-                known_sessions = [x for x in reversed(self._connections) if x not in self._unknown_sessions]
-                for session in known_sessions[: int(excess_count)]:
-                    if session in self._connections and session.is_resting(RECONNECT_SECONDS):
-                        self._move_session(session)
-                        await asyncio.sleep(MOVE_INTERVAL_SECONDS)
-                    else:
-                        await asyncio.sleep(0)
-                if not self._services.plans.list_rounds():
-                    return
-                await asyncio.sleep(MOVE_SEARCH_SECONDS)
-                mean = max(mean, self._compute_mean_load())  # Agents that are slow to return lower it.
-        finally:
-            self._is_rebalancing = False
 
     def _move_session(self, session: Session) -> None:
         """The loop stays present meanwhile, or the planner could leave it out of the next round."""
@@ -340,5 +318,6 @@ class Connections:
 
         self._moving_loops.add(loop_id)
         asyncio.get_running_loop().call_later(RECONNECT_SECONDS, finish_move)
-        connection.send_message(Rebalance())
+        route = self._services.router.build_route(session.loop, session.hello) if session.loop else ()
+        connection.send_message(Rebalance(route))
         connection.disconnect()

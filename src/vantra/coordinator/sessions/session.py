@@ -30,6 +30,7 @@ from vantra.coordinator.safety.leases import Leases
 from vantra.coordinator.safety.quarantines import Quarantines
 from vantra.coordinator.safety.stops import Stops
 from vantra.coordinator.scale import LARGE_LOOP_COUNT
+from vantra.coordinator.sessions.routing import AgentRouter
 from vantra.coordinator.statistics import Statistics
 from vantra.coordinator.tasks import RequestTasks, retry_store_errors
 from vantra.coordinator.timing import CoordinatorTiming
@@ -52,6 +53,8 @@ MAX_EXTRA_REST_SECONDS = 7 * 24 * 3600.0
 # Experiments start at multiples of a trial, in a large fleet up to hundreds at once.
 ACQUIRE_SPREAD_SECONDS_PER_LOOP = 1 / 20_000  # Event-loop time.
 MAX_ACQUIRE_SPREAD_TRIALS = 0.4
+# A lease is acquired before its push, and needs a guardrail report of the new session, which takes a trial.
+PUSH_GAP_TRIALS = 4
 
 
 def compute_acquire_delay(loop_id: str, topology: Topology, speed: float) -> float:
@@ -85,6 +88,7 @@ class SessionServices:
     faults: LoopFaults
     observations: ObservationRouter
     recommendations: Recommendations
+    router: AgentRouter
     statistics: Statistics
     tasks: RequestTasks
     timing: CoordinatorTiming
@@ -106,6 +110,7 @@ class Session:
         self, hello: messages.Hello, send: Callable[[CoordinatorMessage], None], services: SessionServices
     ) -> None:
         self.hello = hello
+        self.started_at = asyncio.get_running_loop().time()
         self.welcome: messages.Welcome | None = None
         self.has_ended = False  # It had a `Welcome`, and only delivers stops.
         self._send = send
@@ -113,10 +118,11 @@ class Session:
         self._monitor = services.monitors.setdefault(
             hello.loop, GuardrailMonitor(hello.loop, services.presence, services.clock)
         )
-        self._loop: Loop | None = None  # These two are as in the fleet.
+        self.loop: Loop | None = None  # These two are as in the fleet.
         self._settings: Settings | None = None
         self._monitor_tasks: dict[int, asyncio.Task[None]] = {}  # By round id.
         self._acknowledged_version = 0
+        self._route: tuple[int, ...] = ()  # The last one sent.
         self._stop_state: messages.StopState | None = None  # The last one sent.
         self._confirmed_stop_ids: tuple[str, ...] | None = None
         # Stops that the agent knows and this node does not. They bind only this loop.
@@ -130,9 +136,9 @@ class Session:
     def configure(self, loop: Loop, topology: Topology, epoch_id: int) -> None:
         """Send the loop's configuration if it is new. The first call starts the service."""
         previous, services = self.welcome, self._services
-        if previous and loop is self._loop and topology.settings is self._settings:
+        if previous and loop is self.loop and topology.settings is self._settings:
             return
-        self._loop, self._settings = loop, topology.settings
+        self.loop, self._settings = loop, topology.settings
         # No agent uses the groups, whose ids can exceed the size of a frame.
         loop, settings = (
             _expand_probes(loop.remove_inventory_fields()),
@@ -153,10 +159,10 @@ class Session:
             accepts_alignment=True,
         )
         if previous is None and not self.hello.is_watchdog:
-            for index in services.plans.list_rounds():
+            for index in services.plans.list_loop_rounds(loop):
                 if (assignment := self._queue_round(index)) and has_guardrail(loop):
                     self._monitor.await_first_report(assignment.neighbor_pushes)
-            if any(index.list_own_experiments(loop.id) for index in services.plans.list_rounds()):
+            if any(index.list_own_experiments(loop.id) for index in services.plans.list_loop_rounds(loop)):
                 self._start_recovery(lambda: services.leases.adopt_lease(loop.id))
             if self.hello.supports_diagnosis:
                 services.recommendations.add_session(loop.id, self._send, self.hello.reports_trials)
@@ -168,7 +174,7 @@ class Session:
             if settings.trial_seconds <= seconds < math.inf:
                 self._start_recovery(lambda: self._publish_unseen_span(now - seconds, now))
         elif not self.hello.is_watchdog:  # It may have another guardrail, or other neighbors.
-            for index in services.plans.list_rounds():
+            for index in services.plans.list_loop_rounds(loop):
                 self._queue_round(index)
         self.send_unacknowledged()
 
@@ -184,15 +190,32 @@ class Session:
             if index.plan.id in self._round_messages:
                 self.send_unacknowledged()
 
+    def update_route(self) -> None:
+        """Send the route if it has a new node. A failure only shortens it, and so causes no message."""
+        route = self._services.router.build_route(self.loop, self.hello) if self.loop and self.welcome else ()
+        if not set(route).issubset(self._route):
+            self._route = route
+            self._send(messages.Route(route))
+
+    @property
+    def is_routed(self) -> bool:
+        return self.loop is not None and bool(self._services.router.list_nodes(self.loop, self.hello))
+
     def is_resting(self, margin_seconds: float) -> bool:
-        """Return whether no request is in progress, and the loop's rounds ended `margin_seconds` ago."""
-        clock, loop_id = self._services.clock, self.hello.loop
-        horizon = clock.get_time() - margin_seconds * clock.speed
-        return not self._requests and not any(
-            index.plan.end > horizon
-            and (loop_id in index.holds or index.build_assignment(loop_id, self._loop))
-            for index in self._services.plans.list_rounds()
-        )
+        """Return whether no request is in progress, and the loop's rounds ended `margin_seconds` ago.
+
+        A loop at a border may always have a round. If it only watches, a gap between pushes is a rest.
+        """
+        if self._requests or not (loop := self.loop):
+            return not self._requests
+        clock, topology = self._services.clock, self._services.plans.fleets.topology
+        now, margin = clock.get_time(), margin_seconds * clock.speed
+        gap = margin + PUSH_GAP_TRIALS * loop.get_trial_seconds(topology.settings)
+        indexes = [x for x in self._services.plans.list_loop_rounds(loop) if x.plan.end > now - margin]
+        if any(loop.id in x for y in indexes for x in (y.holds, y.report_windows, y.aligned_trains)):
+            return False
+        assignments = filter(None, (index.build_assignment(loop.id, loop) for index in indexes))
+        return not any(start - gap < now < end + gap for x in assignments for start, end in x.neighbor_pushes)
 
     def forget_round(self, round_id: int) -> None:
         self._assigned_round_ids.discard(round_id)
@@ -425,7 +448,7 @@ class Session:
             return None
         if earlier_task := self._monitor_tasks.get(round_id):
             earlier_task.cancel()
-        assignment = index.build_assignment(self.hello.loop, loop := self._loop)
+        assignment = index.build_assignment(self.hello.loop, loop := self.loop)
         if assignment and loop:
             self._assigned_round_ids.add(round_id)
             self._round_messages[round_id] = assignment

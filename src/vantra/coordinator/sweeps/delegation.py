@@ -171,6 +171,7 @@ class OwnerDelegation:
         live_ids.update(
             x for x, time in self._live_times.items() if now - time <= OWNER_GRACE_HEARTBEATS * seconds
         )
+        live_ids -= {x for x, beat in election.heartbeats.items() if beat.is_draining}
         return sorted(live_ids - self._exclusion_ends.keys() - {election.node}) or [election.node]
 
     def _get_current_status(self, process_id: str) -> OwnerStatus | None:

@@ -1,10 +1,8 @@
 """What an operator can do with sweeps, on any node. The leader's `SweepDriver` carries it out."""
 
 import asyncio
-from bisect import bisect_right
 from collections.abc import Callable
 from contextlib import aclosing, suppress
-from weakref import WeakKeyDictionary
 
 import msgspec
 from msgspec.structs import replace
@@ -23,7 +21,6 @@ from vantra.planning.sweeps.requests import convert_plan, validate_measurement_h
 from vantra.planning.sweeps.rules import LoopLimit
 from vantra.planning.sweeps.scope import count_pairs, expand_scope, merge_scopes, validate_scope
 from vantra.protocol.diagnoses import DiagnosisRequest
-from vantra.protocol.rounds import Hold
 from vantra.protocol.sweeps import (
     DEFAULT_DEADLINE_SECONDS,
     SCHEDULE_ACTOR,
@@ -185,7 +182,6 @@ class SweepService:
         self._audit = audit
         self._run_blocking = run_blocking
         self._list_stopped_resources = list_stopped_resources
-        self._hold_times = WeakKeyDictionary[ActiveRound, tuple[list[float], list[float]]]()
 
     async def start_sweep(
         self,
@@ -372,7 +368,7 @@ class SweepService:
         control = await self.repository.load_control_with_progress()
         if not (sweep := control.active_sweep) or (end := sweep.progress.expected_end_at) is None:
             return control
-        round_ends = (x.index.plan.end for x in self._rounds.rounds.values() if not x.is_cancelled)
+        round_ends = (x.outline.end for x in self._rounds.rounds.values() if not x.is_cancelled)
         progress = replace(sweep.progress, expected_end_at=max(end, self._clock.get_time(), *round_ends))
         return replace(control, sweep=replace(sweep, progress=progress))
 
@@ -406,7 +402,7 @@ class SweepService:
         pending_changes = await self._fleets.load_pending_changes()
         unix_offset, now = self._clock.get_unix_offset(), self._clock.get_time()
         window_start, _ = SweepCalendar(control.policy, unix_offset).find_window(now) or (now, now)
-        plans = [x.index.plan for x in self._rounds.rounds.values() if not x.is_cancelled]
+        plans = [x.outline for x in self._rounds.rounds.values() if not x.is_cancelled]
         next_round_at, idle_reason = min((x.start for x in plans if x.start > now), default=None), None
         if (sweep := control.active_sweep) and not any(x.start <= now < x.end for x in plans):
             idle_reason, next_round_at = explain_idling(
@@ -427,30 +423,22 @@ class SweepService:
     def list_held_loops(self) -> list[HeldLoop]:
         """Return the holds that the current rounds plan for this moment and no stop ends, by loop id."""
         now = self._clock.get_time()
-        held_loops = [
-            HeldLoop(hold.loop, round_id, hold.start, hold.end)
-            for round_id, active_round in self._rounds.rounds.items()
-            for hold in self._list_current_holds(active_round, now)
-        ]
+        held_loops = (x for y in self._rounds.rounds.values() for x in self._list_current_holds(y, now))
         return sorted(held_loops, key=lambda held_loop: held_loop.loop)
 
-    def _list_current_holds(self, active_round: ActiveRound, now: float) -> list[Hold]:
-        topology = active_round.index.topology
+    def _list_current_holds(self, active_round: ActiveRound, now: float) -> list[HeldLoop]:
+        topology, outline = active_round.fleet.topology, active_round.outline
         stopped = self._list_stopped_resources(topology)
         return [
-            hold
-            for hold in (() if active_round.is_cancelled else active_round.index.plan.holds)
-            if hold.start <= now < hold.end and stopped.isdisjoint(topology.loops[hold.loop].resources)
+            HeldLoop(loop_id, outline.id, start, end)
+            for loop_id, start, end in (() if active_round.is_cancelled else outline.iterate_holds(now))
+            if not stopped or stopped.isdisjoint(topology.loops[loop_id].resources)
         ]
 
     def _count_held_loops(self, active_round: ActiveRound, now: float) -> int:
-        if active_round.is_cancelled or self._list_stopped_resources(active_round.index.topology):
+        if active_round.is_cancelled or self._list_stopped_resources(active_round.fleet.topology):
             return len(self._list_current_holds(active_round, now))
-        if active_round not in self._hold_times:
-            holds = active_round.index.plan.holds
-            self._hold_times[active_round] = sorted(x.start for x in holds), sorted(x.end for x in holds)
-        starts, ends = self._hold_times[active_round]
-        return bisect_right(starts, now) - bisect_right(ends, now)
+        return active_round.outline.count_holds(now)
 
     async def _set_state(self, state: SweepState, actor: str, action: str, sweep_id: int | None) -> Sweep:
         """With `sweep_id`, raise `ConflictError` unless that is the active sweep."""

@@ -8,9 +8,11 @@ from typing import Protocol
 
 import msgspec
 
+from vantra.agent.routes import RouteTracker
 from vantra.protocol.messages import (
     AgentMessage,
     CoordinatorMessage,
+    Hello,
     decode_agent_message,
     decode_coordinator_message,
     encode_message,
@@ -99,7 +101,10 @@ class Server(Protocol):
 class SimulatedConnection:
     """Implements `Connection`. Its latency is constant, so only message faults reorder it."""
 
-    def __init__(self, network: Network, client: Process, server: Server) -> None:
+    def __init__(
+        self, network: Network, client: Process, server: Server, connector: "SimulatedConnector"
+    ) -> None:
+        self._connector = connector
         self.is_urgent: Callable[[], bool] = lambda: True
         self.client = client
         self.server = server.process
@@ -112,6 +117,8 @@ class SimulatedConnection:
         self.server.schedule_call(0.0, self._open_session, server)
 
     def send(self, message: AgentMessage) -> None:
+        if isinstance(message, Hello):
+            message = self._connector.routes.complete_hello(message, self.server.name)
         self._transmit_message(message, self.client, self.server, self._deliver_to_server)
 
     async def receive(self) -> CoordinatorMessage:
@@ -122,6 +129,7 @@ class SimulatedConnection:
             raise ConnectionResetError(f"the connection to {self.server.name} is closed")
         self._inbox.popleft()
         message: CoordinatorMessage = decode_coordinator_message(data)
+        self._connector.apply_route(message)
         return message
 
     def close(self) -> None:
@@ -174,6 +182,13 @@ class SimulatedConnector:
         self._network = network
         self._client = client
         self._servers = deque(rng.sample(servers, len(servers)))
+        self.routes = RouteTracker(server.process.name for server in servers)
+
+    def apply_route(self, message: CoordinatorMessage) -> None:
+        """The next server is the last."""
+        if route := self.routes.read_route(message):
+            ranks = {name: len(route) - index for index, name in enumerate(route)}
+            self._servers = deque(sorted(self._servers, key=lambda x: ranks.get(x.process.name, 0)))
 
     async def connect(self) -> SimulatedConnection:
         self._servers.rotate()
@@ -185,7 +200,7 @@ class SimulatedConnector:
             raise TimeoutError(f"connecting to {name} timed out")
         if not (server.process.is_alive and self._client.is_alive):
             raise ConnectionRefusedError(f"{name} refused the connection")
-        return SimulatedConnection(self._network, self._client, server)
+        return SimulatedConnection(self._network, self._client, server, self)
 
     async def close(self) -> None:
         """The connector holds no resources."""

@@ -4,6 +4,7 @@ import random
 from collections.abc import Callable, Mapping
 
 from vantra.coordinator.analysis.child import Detector
+from vantra.coordinator.membership.election import CoordinatorRole
 from vantra.coordinator.node import Coordinator
 from vantra.coordinator.safety.stop_storage import MemoryStopStorage
 from vantra.coordinator.timing import CoordinatorTiming
@@ -25,6 +26,7 @@ class NodeHost(Host):
     cluster_nodes: Mapping[str, "NodeHost"]  # By id, with this one.
     analysis_pool: AnalysisPool | None = None
     detector: Detector | None = None
+    role = CoordinatorRole.COMBINED
 
     def __init__(
         self, store: StoreCluster, index: int, seed: int, unix_offset: float, timing: CoordinatorTiming
@@ -66,5 +68,6 @@ class NodeHost(Host):
             ),
             item_store=self.item_store,
             detector=self.detector,
+            role=self.role,
         )
         await self.coordinator.run()

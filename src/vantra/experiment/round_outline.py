@@ -1,0 +1,34 @@
+"""What a worker keeps of a round that concerns none of its agents."""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from vantra.fleet.topology import Topology
+from vantra.protocol.rounds import RoundPlan
+
+
+class RoundOutline:
+    """It takes about 30 bytes for each hold."""
+
+    def __init__(self, topology: Topology, plan: RoundPlan) -> None:
+        """`topology` is the fleet version for which `plan` was made."""
+        self.id, self.start, self.end = plan.id, plan.start, plan.end
+        loops = [topology.loops[hold.loop] for hold in plan.holds]
+        self._held_ids = tuple(loop.id for loop in loops)
+        self._hold_times = np.array([(hold.start, hold.end) for hold in plan.holds]).reshape(-1, 2)
+        loops += (topology.loops[experiment.sender] for experiment in plan.experiments)
+        # Each loop with an assignment has one of these, in the fleet of the plan or in a later one.
+        self.resources = frozenset(resource for loop in loops for resource in loop.resources)
+
+    def count_holds(self, time: float) -> int:
+        return len(self._find_holds(time))
+
+    def iterate_holds(self, time: float) -> Iterator[tuple[str, float, float]]:
+        """Yield the loop id, start and end of each hold at `time`."""
+        indexes = self._find_holds(time)
+        for index, (start, end) in zip(indexes.tolist(), self._hold_times[indexes].tolist(), strict=True):
+            yield self._held_ids[index], start, end
+
+    def _find_holds(self, time: float) -> np.ndarray:
+        return np.flatnonzero((self._hold_times[:, 0] <= time) & (time < self._hold_times[:, 1]))
