@@ -70,6 +70,10 @@ def score_size(effect: EffectView, response: Response) -> Size:
 
     push_seconds = effect.longest_push_seconds or STEADY_STATE_SECONDS
     after_push, steady_state = response.get_change(push_seconds), response.get_change(STEADY_STATE_SECONDS)
+    if effect.horizon_seconds:  # A rate, which is compared as the change within its horizon.
+        after_push, steady_state = (
+            response.compute_rate(x, effect.horizon_seconds) for x in (push_seconds, STEADY_STATE_SECONDS)
+        )
     return Size(
         effect.push_values[PARAMETER],
         effect.effect,

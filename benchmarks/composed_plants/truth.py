@@ -37,6 +37,15 @@ class Response:
         index = min(max(round(seconds / (TRIAL_STEPS * STEP_SECONDS)), 1), len(self.means)) - 1
         return float(self.means[index]), float(self.errors[index])
 
+    def compute_rate(self, seconds: float, horizon_seconds: float) -> tuple[float, float]:
+        """Return the change within `horizon_seconds` at the rate of the last tenth of a push of `seconds`."""
+        trial_seconds = TRIAL_STEPS * STEP_SECONDS
+        last = min(max(round(seconds / trial_seconds), 2), len(self.means)) - 1
+        first = last - math.ceil(last / 10)
+        factor = horizon_seconds / trial_seconds / (last - first)
+        variance = abs(self.errors[last] ** 2 - self.errors[first] ** 2)
+        return float(factor * (self.means[last] - self.means[first])), factor * math.sqrt(variance)
+
     def compute_peak(self, sign: int) -> float:
         """Return the largest change in the direction `sign`, less two standard errors."""
         return float(max(0.0, np.max(sign * self.means - 2 * self.errors)))

@@ -6,13 +6,14 @@ import pytest
 from tests.detection.physical_plants import (
     Compressor,
     InvertingGain,
+    PeriodicLoad,
+    RehashedFlow,
     Relay,
     SlidingMedian,
-    WrappingCounter,
     build_sweep,
 )
 from tests.detection.response_plant import Response, ResponseSweep, find_effect
-from vantra.detection.model.raw_views import RawHold, RawRegression, RawView, unwrap_counter
+from vantra.detection.model.raw_views import RawHold, RawRegression, RawView
 from vantra.detection.rules import raw_readings
 from vantra.detection.rules.interface import Bound
 from vantra.experiment.trains import draw_pulses, draw_schedules, recover_schedule
@@ -22,24 +23,20 @@ from vantra.protocol.verdicts import DAY_SECONDS
 SEEDS = range(3)
 
 
-@pytest.mark.parametrize(
-    ("create_model", "expected"), [(Compressor, 30), (SlidingMedian, 20), (WrappingCounter, None)]
-)
+@pytest.mark.parametrize(("create_model", "expected"), [(Compressor, 30), (SlidingMedian, 20)])
 def test_response_that_no_lag_describes_is_confirmed_and_sized(create_model, expected):
     for seed in SEEDS:
         verdict = build_sweep(create_model(), seed).run_rounds(60)["a", "b"]
         assert verdict.coupled, seed
         effect = find_effect(verdict, 0)
-        size = expected or 0.2 * effect.longest_push_seconds
-        assert effect.effect == pytest.approx(size, rel=0.25, abs=3 * effect.effect_error), seed
+        assert effect.effect == pytest.approx(expected, rel=0.25, abs=3 * effect.effect_error), seed
 
 
-@pytest.mark.parametrize("create_model", [Compressor, WrappingCounter])
-def test_model_alone_clears_these_responses(create_model, monkeypatch):
+def test_model_alone_clears_a_duty_cycle(monkeypatch):
     monkeypatch.setattr(
         raw_readings, "evaluate_rule", lambda _, x: dict.fromkeys(x.indexes.tolist(), Bound())
     )
-    verdicts = (build_sweep(create_model(), seed).run_rounds(20).get(("a", "b")) for seed in SEEDS)
+    verdicts = (build_sweep(Compressor(), seed).run_rounds(20).get(("a", "b")) for seed in SEEDS)
     assert any(verdict and not verdict.coupled for verdict in verdicts)
 
 
@@ -106,6 +103,31 @@ def test_error_holds_for_readings_that_switch_between_two_levels(whitening):
     assert np.std(scores) == pytest.approx(1, abs=0.2)
 
 
-def test_unwrapped_counter_has_neither_wraps_nor_gaps():
-    times, counts = np.array([0, 1, 2, 3, 4, 8, 9, 10.0]), np.array([70, 80, 90, 0, 13, 60, 70, 80.0])
-    assert unwrap_counter(times, counts, 1.0).tolist() == [0, 0, 0, 0, 3, 3, 3, 3]
+@pytest.mark.parametrize("load", [(900, 180, 100, 100), (600, 120, 200, 200), (300, 45, 60, 50)])
+def test_push_that_changes_only_the_size_of_a_periodic_load_is_coupled(load):
+    for seed in SEEDS:
+        verdict = build_sweep(PeriodicLoad(*load), seed).run_rounds(60)["a", "b"]
+        assert verdict.coupled and find_effect(verdict, 0).effect > 0, seed
+        assert all(x.effect < 0 for x in verdict.effects if (x.probe_index, x.moment) == (1, "mean")), seed
+
+
+def test_mean_alone_clears_a_change_of_a_periodic_load(monkeypatch):
+    monkeypatch.setattr(raw_readings, "request_load_sizes", lambda *_: {})
+    verdicts = (
+        build_sweep(PeriodicLoad(900, 180, 100, 100), x).run_rounds(20).get(("a", "b")) for x in SEEDS
+    )
+    assert any(verdict and not verdict.coupled for verdict in verdicts)
+
+
+def test_sender_that_leaves_a_periodic_load_unchanged_is_cleared():
+    for seed in SEEDS:
+        assert not build_sweep(PeriodicLoad(300, 60, 100, 0), seed).run_rounds(30)["a", "b"].coupled, seed
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_both_pushes_on_a_channel_with_two_levels_are_listed(seed):
+    verdict = build_sweep(RehashedFlow(), seed).run_rounds(80)["a", "b"]
+    assert {(x.probe_index, x.effect > 0) for x in verdict.effects if x.moment == "mean"} == {
+        (0, True),
+        (1, False),
+    }

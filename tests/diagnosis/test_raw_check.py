@@ -5,6 +5,7 @@ import pytest
 
 from benchmarks.irregular_limits import PLANTS, Plant, add_ramp, compute_dead_zone_effect, diagnose_plant
 from tests.diagnosis.response_model import create_sender, diagnose_response
+from vantra.detection.model.noise import RANDOM_WALK_SPECTRUM
 from vantra.protocol.diagnoses import Tolerance
 
 
@@ -52,6 +53,27 @@ def test_limit_is_complete_and_safe(name, min_high):
     (limit,) = diagnosis.limits
     assert diagnosis.incomplete_receivers == {}
     assert limit.low <= -0.75 and min_high <= limit.high <= PLANTS[name].safe_high, limit
+
+
+def test_limit_on_a_wrapping_counter_has_a_horizon():
+    rng = np.random.default_rng(0)
+
+    def accumulate_readings(experiment, times, values):
+        rates = 100 + rng.normal(0, 2**0.5, len(times))
+        for pulse, push in zip(experiment.pulses, experiment.push_values, strict=True):
+            rates[(times > pulse.start) & (times < pulse.end)] += 5 * max(push["a"] - 0.6, 0) / 0.4
+        values[:] = rates.cumsum() % 3000
+
+    diagnosis, _ = diagnose_response(
+        lambda a: 0.0,
+        edit_readings=accumulate_readings,
+        compute_verdict_effect=lambda a: 50.0 * (a > 0),
+        spectrum=RANDOM_WALK_SPECTRUM,
+        is_counter=True,
+    )
+    (limit,) = diagnosis.limits
+    assert (diagnosis.incomplete_receivers, diagnosis.channels[0].horizon_seconds) == ({}, 86400)
+    assert limit.low <= -0.75 and 0.2 <= limit.high <= 0.6, limit
 
 
 @pytest.mark.parametrize("name", ["drift", "small_unrelated_spikes"])

@@ -54,6 +54,17 @@ async def test_all_effects_and_the_possible_relay_appear_on_every_page(empty_ser
     await expect(page.get_by_role("region", name="Pairs as sender")).to_contain_text("directly or through c")
 
 
+async def test_integrating_effect_and_bound_are_shown_per_hour(empty_server, page):
+    await apply_loops(empty_server, LOOPS)
+    effects = (Effect("power", 1, -5.0, 0.5, 0.0, horizon_seconds=150.0),)
+    bounds = (ChannelBound("temp", 0.25, 200.0, horizon_seconds=150.0),)
+    await save_sweep(empty_server, 1, [build_verdict("a", "b", -5.0, effects=effects, bounds=bounds)])
+    await start_session(page, empty_server)
+    await open_route(page, empty_server, "pair?sender=a&receiver=b")
+    for text in ("power of b falls by 120 kW per hour", "± 12 kW per hour", "6 °C per hour or more"):
+        await expect(page.locator("main")).to_contain_text(text)
+
+
 async def test_pair_opened_from_a_matrix_gives_the_bounds_of_that_resource(empty_server, page):
     await apply_loops(empty_server, LOOPS)
     bounds = (ChannelBound("temp", 0.25, 60.0), ChannelBound("power", 4.0, 0.0, 915.0, 6.0))

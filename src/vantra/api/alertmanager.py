@@ -89,7 +89,7 @@ def format_alert(
         "labels": _format_labels(alert, cluster_id),
         "annotations": {
             "summary": summary,
-            "size": _format_size(alert.size, alert.unit),
+            "size": _format_size(alert.size, alert),
             "link": link,
         },
         "startsAt": datetime.fromtimestamp(min(alert.started_at, end), UTC),
@@ -99,7 +99,7 @@ def format_alert(
 
 
 def _summarize_alert(alert: Alert) -> str:
-    identity, size = alert.identity, _format_size(alert.size, alert.unit)
+    identity, size = alert.identity, _format_size(alert.size, alert)
     sender, receiver = (
         f"{loop_id} ({owner})" if owner else loop_id
         for loop_id, owner in (
@@ -114,12 +114,14 @@ def _summarize_alert(alert: Alert) -> str:
         return f"{sender} now harms {target} in {alert.harmful_share:.0%} of its trials; mean harm {size}."
     summary = f"A push of {sender} changes {target} by {size}."
     if identity.kind is AlertKind.GROWTH:
-        summary += f" It was {_format_size(alert.previous_size, alert.unit)}."
+        summary += f" It was {_format_size(alert.previous_size, alert)}."
     return summary
 
 
-def _format_size(size: float, unit: str) -> str:
-    return f"{size:+.4g} {unit}".rstrip()
+def _format_size(size: float, alert: Alert) -> str:
+    if alert.horizon_seconds:
+        return f"{size * 3600 / alert.horizon_seconds:+.4g} {alert.unit}".rstrip() + " per hour"
+    return f"{size:+.4g} {alert.unit}".rstrip()
 
 
 class _Destination(NamedTuple):

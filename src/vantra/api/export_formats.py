@@ -26,6 +26,7 @@ _LAST_COLUMNS = {
         1,
     )
 }
+_RATE_COLUMN = {"rate_per_hour": len(_LAST_COLUMNS) + 2}  # It follows the `is_outdated` of a `VerdictRow`.
 
 _GRAPHML_NODE_TYPES = {"kind": "string", "owner": "string"}
 _GRAPHML_EDGE_TYPES = {
@@ -33,7 +34,7 @@ _GRAPHML_EDGE_TYPES = {
     **dict.fromkeys(("effects", "unheld_loops"), "string"),
     **dict.fromkeys(("harmful", "is_outdated"), "boolean"),
     **dict.fromkeys(("effect", "effect_error", "percent", "rise", "fall", "threshold"), "double"),
-    **dict.fromkeys(("amplitude", "p_value", "decided_at"), "double"),
+    **dict.fromkeys(("amplitude", "p_value", "decided_at", "rate_per_hour"), "double"),
     **dict.fromkeys(("token", "sweep_id"), "long"),
 }
 
@@ -64,6 +65,7 @@ class CsvEncoder:
     def __init__(self, row_type: type[msgspec.Struct]) -> None:
         # A `VerdictView` has had this column since the first release.
         order = _LAST_COLUMNS | ({"is_outdated": len(_LAST_COLUMNS) + 1} if row_type is VerdictRow else {})
+        order |= _RATE_COLUMN
         fields = sorted(msgspec.structs.fields(row_type), key=lambda field: order.get(field.name, 0))
         self.header = ",".join(field.name for field in fields).encode() + b"\r\n"
         self._reorder_columns = itemgetter(
@@ -72,7 +74,7 @@ class CsvEncoder:
         self._converters: list[Callable[[Any], Iterable[object]]] = [
             _CSV_CONVERTERS.get(field.type, partial(map, _format_any_cell)) for field in fields
         ]
-        self._converters[-1] = partial(map, _quote_last_cell)
+        self._converters[-2:] = [partial(map, _quote_last_cell)] * 2  # The last one is mostly empty.
 
     def encode_rows(self, rows: Sequence[msgspec.Struct]) -> bytes:
         if not rows:

@@ -100,7 +100,8 @@ def print_pair(pair: Document, now: float) -> None:
     if verdict and verdict["is_provisional"] and not verdict["coupled"]:
         fields["withdrawn"], verdict = f"the uncoupled verdict of sweep {verdict['sweep_id']}", None
     if verdict:
-        unit, is_coupled = verdict["unit"], verdict["coupled"]
+        rows = (x for x in verdict["effects"] + verdict["bounds"] if x["channel"] == verdict["channel"])
+        (factor, unit), is_coupled = _select_unit(next(rows, verdict)), verdict["coupled"]
         fields |= {
             "pushes covered": "; ".join(map(format_setpoints, verdict["covered_pushes"])),
             "neutral": format_setpoints(verdict["neutral_values"]),
@@ -113,9 +114,9 @@ def print_pair(pair: Document, now: float) -> None:
             "impact": _format_impact(verdict) if is_coupled else None,
             "channel": verdict["channel"],
             "push": format_setpoints(verdict["push_values"]),
-            "rise": f"{verdict['rise']:+.3g} {unit}",
-            "fall": f"{verdict['fall']:+.3g} {unit}",
-            "threshold": f"{verdict['threshold']:.3g} {unit}",
+            "rise": f"{factor * verdict['rise']:+.3g} {unit}",
+            "fall": f"{factor * verdict['fall']:+.3g} {unit}",
+            "threshold": f"{factor * verdict['threshold']:.3g} {unit}",
             "p-value": verdict["p_value"],
             "token": verdict["token"],
             "decided": f"{format_time(verdict['decided_at'])}, in sweep {verdict['sweep_id']}",
@@ -263,7 +264,7 @@ def _print_effects(effects: list[Document]) -> None:
             effect["channel"],
             effect["resources"],
             _format_change(effect),
-            f"{effect['effect_error']:.2g}",
+            f"{_select_unit(effect)[0] * effect['effect_error']:.2g}",
             _format_seconds(effect["lag_seconds"]),
             _format_seconds(effect["longest_push_seconds"]),
             _format_impact(effect) + (f" (goal: {effect['goal']})" if effect["goal"] else ""),
@@ -349,10 +350,16 @@ def _format_path(verdict: Document) -> str | None:
 
 
 def _format_bound(bound: Document) -> str:
-    size = bound["ruled_out_effect"]  # JSON has null for infinity.
-    text = f"{math.inf if size is None else size:.3g} {bound['unit']}".strip()
+    size, (factor, unit) = bound["ruled_out_effect"], _select_unit(bound)  # JSON has null for infinity.
+    text = f"{math.inf if size is None else factor * size:.3g} {unit}".strip()
     raw_size = bound["raw_effect"]
-    return text if raw_size is None else f"{text} ({raw_size:.3g} through outliers or shifts)"
+    return text if raw_size is None else f"{text} ({factor * raw_size:.3g} through outliers or shifts)"
+
+
+def _select_unit(row: Document) -> tuple[float, str]:
+    """Return the factor on the sizes of an effect or a bound, and their unit. Rates are shown per hour."""
+    seconds = row.get("horizon_seconds")
+    return (3600 / seconds, f"{row['unit']} per hour".lstrip()) if seconds else (1.0, row["unit"])
 
 
 def _format_releases(bound: Document) -> str:
@@ -361,8 +368,8 @@ def _format_releases(bound: Document) -> str:
         return "not recorded"
     if not seconds:
         return "none"
-    size = bound["release_effect"]
-    return f"up to {seconds:.0f} s" + ("" if size is None else f", from {size:.3g} {bound['unit']}".rstrip())
+    size, (factor, unit) = bound["release_effect"], _select_unit(bound)
+    return f"up to {seconds:.0f} s" + ("" if size is None else f", from {factor * size:.3g} {unit}".rstrip())
 
 
 def _format_lags(bound: Document) -> str:
@@ -381,13 +388,14 @@ def _format_hours(hours: list[list[int]]) -> str | None:
 
 def _format_estimate(estimate: Document) -> str:
     error = math.inf if estimate["effect_error"] is None else estimate["effect_error"]
-    return f"{_format_change(estimate | {'percent': None})} ± {error:.2g}"
+    return f"{_format_change(estimate | {'percent': None})} ± {_select_unit(estimate)[0] * error:.2g}"
 
 
 def _format_change(effect: Document) -> str:
     prefix = "standard deviation " if effect["moment"] == "variance" else ""
     percent = "" if effect["percent"] is None else f" ({_format_signed(effect['percent'], 2)}%)"
-    return prefix + f"{_format_signed(effect['effect'], 3)} {effect['unit']}".strip() + percent
+    factor, unit = _select_unit(effect)
+    return prefix + f"{_format_signed(factor * effect['effect'], 3)} {unit}".strip() + percent
 
 
 def _format_signed(value: float, digit_count: int) -> str:

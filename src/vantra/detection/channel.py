@@ -20,6 +20,7 @@ from vantra.detection.evidence import (
 )
 from vantra.detection.model.design import Design, SignalModel, build_design
 from vantra.detection.model.noise import INITIAL_SPECTRUM
+from vantra.detection.model.raw_views import HORIZON_TRIALS
 from vantra.detection.model.responses import LagFamily, LagRange, build_lag_family
 from vantra.detection.readings.sensor import Sensor, mark_live_readings
 from vantra.experiment.demand import LagPolicy
@@ -29,6 +30,8 @@ from vantra.fleet.model import Channel, Loop, Settings
 # A response of more standard errors than this gets a free amplitude, and is listed if its pair is coupled.
 VISIBLE_SCORE = 3.0
 CERTAIN_SCORE = 6.0  # A response of more is clearly not zero.
+STRONG_SCORE = 12.0  # A train confirms a response of more at once, unless the model misdescribes it.
+MAX_SETTLING_FRACTION = 0.5  # Of the hold cap. No push shows the steady state of a longer time constant.
 # The bound on the lag of a channel that its own loop does not move is a ninth of the hold cap, within
 # these limits: three time constants for a pulse, and two each for settling and both references.
 BOUNDS_PER_HOLD = 9
@@ -36,6 +39,9 @@ DEFAULT_BOUND_RANGE_SECONDS = (120.0, 300.0)
 # Responses that make up a noise unit are at least this multiple of it: a pulse at every second reading adds
 # 0.71 of its size, and a lag halves that. Testing for them gets them fitted, which corrects the unit.
 MAX_UNSETTLED_MULTIPLE = 2.0
+# A counter accumulates an effect on its rate. This fraction of `min_effect` adds five times `min_effect` to
+# its value within the horizon, in the noise unit of that value.
+COUNTER_EFFECT_FACTOR = 5 / HORIZON_TRIALS / math.sqrt(2)
 HARMFUL_SIGNS = {"minimize": 1.0, "maximize": -1.0, None: 0.0}
 REFUTING_FAILURE_COUNT = 3  # Failed confirmations after which a suspect's looks are discarded.
 
@@ -80,7 +86,23 @@ class ChannelState:
     def min_effect(self) -> float:
         noise, multiple = self.model.noise, self.settings.min_effect
         multiple = min(multiple, MAX_UNSETTLED_MULTIPLE) if noise.is_unsettled else multiple
+        multiple *= COUNTER_EFFECT_FACTOR if self.model.counter.is_counter else 1.0
         return self.configuration.min_effect_absolute or multiple * noise.unit
+
+    @property
+    def horizon_seconds(self) -> float:
+        return HORIZON_TRIALS * self.trial_seconds
+
+    @property
+    def counter_horizon_seconds(self) -> float | None:
+        """The time within which a counter increases by the value of a reading; None for another channel."""
+        return self.horizon_seconds if self.model.counter.is_counter else None
+
+    @property
+    def is_level(self) -> bool:
+        """Whether the channel's value integrates a push, as declared or as its own loop's pushes show."""
+        kind, model = self.configuration.kind, self.model
+        return kind == "level" if kind else model.own_lag.is_integrating and not model.counter.is_counter
 
     @property
     def quiet_scale(self) -> float:
@@ -106,14 +128,15 @@ class ChannelState:
     @property
     def is_lagged(self) -> bool:
         """Whether covering twice the own lag costs noticeably more than covering it once."""
-        return not self.model.own_lag.is_absent and self.own_lag.total_seconds > self.trial_seconds / 4
+        is_bounded = self.model.own_lag.is_absent or self.is_level
+        return not is_bounded and self.own_lag.total_seconds > self.trial_seconds / 4
 
     @property
     def is_lag_known(self) -> bool:
         """Whether the lag is measured or bounded, as an uncoupled verdict requires."""
         own = self.model.own_lag
         is_current = own.is_verified and (own.is_assumed or not own.is_outdated)
-        return is_current or own.is_absent or self.configuration.max_lag_seconds is not None
+        return is_current or own.is_absent or self.is_level or self.configuration.max_lag_seconds is not None
 
     @property
     def is_waiting_for_lag(self) -> bool:
@@ -143,6 +166,25 @@ class ChannelState:
         sign = 1.0 if is_variance else HARMFUL_SIGNS[self.configuration.goal]
         return bool(sign * effect > max(self.min_effect - error, 0.0))
 
+    def is_unsettled(self, sender: int, probe: int) -> bool:
+        """Return whether the probe's fitted response is too slow for any push to show its steady state."""
+        neighbor = self.model.neighbors[sender]
+        lag = shape.rise if (shape := neighbor.shapes.get(probe)) else neighbor.lag
+        return bool(lag and lag.time_constant > MAX_SETTLING_FRACTION * self.max_hold_seconds)
+
+    def is_misdescribed(self, sender: int) -> bool:
+        """Return whether there is a response to `sender` that the model cannot be trusted to describe."""
+        if (neighbor := self.model.neighbors.get(sender)) is None or neighbor.raw_responses:
+            return neighbor is not None
+        tests = self.tests[slice(*self._keys.searchsorted([sender << 16, sender + 1 << 16]))]
+        if not len(tests := tests[tests["score"] > (CERTAIN_SCORE if self.is_level else STRONG_SCORE)]):
+            return False
+        if self.is_level or any(self.is_unsettled(sender, x) for x in tests["probe"].tolist()):
+            return True
+        # A spread explains excursions, and a shape often needs a second train, with washouts.
+        has_failed = tests["failure_count"] > bool(neighbor.shapes)
+        return bool(not neighbor.spreads and (has_failed | (tests["raw_bound"] > 0)).any())
+
     def mark_uncleared(self, ranges: int) -> NDArray[np.bool_]:
         return np.asarray(self.tests["cleared"] & ranges != ranges)
 
@@ -167,9 +209,12 @@ class ChannelState:
             self.configuration.lag_seconds,
             self.configuration.max_lag_seconds,
         )
-        if own.is_absent:
+        if self.is_level and bound is not None:  # A ramp exceeds a response with this lag and equal size.
+            return max(bound, self.horizon_seconds)
+        if own.is_absent or self.is_level:
             low, high = DEFAULT_BOUND_RANGE_SECONDS
             default = min(max(self.max_hold_seconds / BOUNDS_PER_HOLD, low), high)
+            default = max(default, self.horizon_seconds * self.is_level)
             return max(2 * declared, default) if bound is None else bound
         seconds = self.own_lag.total_seconds
         if bound is None:  # A declared lag far above the own one describes another path.

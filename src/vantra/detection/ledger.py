@@ -18,6 +18,8 @@ from vantra.fleet.topology import Topology
 from vantra.protocol.reasons import UNFINISHED_REASONS
 from vantra.protocol.verdicts import ReceiverState, Verdict
 
+MAX_EXPERIMENT_LEAD = 10  # Of any open pair over one with a response.
+
 
 class Suspect(NamedTuple):
     channel: int
@@ -124,9 +126,20 @@ class Ledger:
         return tuple(itertools.compress(self.sender_indexes, self.is_open.tolist()))
 
     def list_carried_senders(self) -> tuple[int, ...]:
-        """Return the indexes of the open pairs that an earlier sweep left unfinished."""
+        """Return the indexes of the open pairs that an earlier sweep left unfinished, or that must go first.
+
+        A response that the model misdescribes keeps the channel's other tests open, and their looks would
+        displace its long trains in every round.
+        """
         indexes = (self.sender_indexes[sender] for sender in self.evidence.carried_since)
-        return tuple(x for x in indexes if self.is_open[x] and not self.pairs[x].is_confirmed)
+        carried = [x for x in indexes if not self.pairs[x].is_confirmed]
+        counts = [x.experiment_count for x, is_open in zip(self.pairs, self.is_open, strict=True) if is_open]
+        max_count = max(counts, default=0) - MAX_EXPERIMENT_LEAD
+        for channel in self.channels if counts else ():
+            for sender, neighbor in channel.model.neighbors.items():
+                is_starved = neighbor.size and self.pairs[sender].experiment_count < max_count
+                carried += [sender] * bool(is_starved or channel.is_misdescribed(sender))
+        return tuple(x for x in dict.fromkeys(carried) if self.is_open[x])
 
     def store_evidence(self, state: ReceiverState) -> ReceiverState:
         """Return `state` with the evidence, and with the noise units in the verdicts of its version.

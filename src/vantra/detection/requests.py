@@ -1,5 +1,6 @@
 """Choose the next measurement for each open pair."""
 
+import itertools
 import math
 from collections import defaultdict
 from typing import Any
@@ -12,6 +13,7 @@ from vantra.detection.confirmation import budget
 from vantra.detection.confirmation.aligned import offer_aligned_train
 from vantra.detection.confirmation.raw_trains import is_train_paired, shape_raw_train
 from vantra.detection.confirmation.relayed_sizes import MAX_RELATIVE_ERROR, is_sizing_exposed
+from vantra.detection.effect_review import select_step_tests
 from vantra.detection.evidence import Neighbor, Table
 from vantra.detection.ledger import Ledger, Suspect
 from vantra.detection.membership import list_later_senders
@@ -23,6 +25,7 @@ from vantra.detection.model.pulse_gains import Sampling, compute_cell_gains, com
 from vantra.detection.model.responses import MAX_EXCESS_DELAY_TRIALS, MAX_LONG_DELAY_TRIALS
 from vantra.detection.model.screening import compute_first_deficit
 from vantra.detection.model.sizing import has_imprecise_shape
+from vantra.detection.model.step_tests import compute_step_seconds
 from vantra.detection.repeated_looks import count_repeats
 from vantra.detection.request_causes import list_rule_ids
 from vantra.detection.washout_lengths import (
@@ -55,6 +58,9 @@ MAX_UNCONFIRMED_SPREAD_COUNT = 2  # Senders that hold for a channel because they
 LATE_READING_COUNT = 2  # After the expected fall of a response with its own shape.
 # A channel's first looks follow a washout if they fit this many holds, and it is below this fraction of each.
 MAX_SHORT_PASS_HOLD_COUNT, MAX_FIRST_WASHOUT_FRACTION = 4, 0.4
+MAX_ADDED_REFERENCE_COUNT = (
+    4  # Readings before a hold's first pulse, one for each experiment without a phase.
+)
 MAX_CELLS = np.iinfo(np.uint16).max
 
 
@@ -104,7 +110,9 @@ def select_unsized_tests(ledger: Ledger) -> dict[int, Suspect]:
         for sender, neighbor in channel.model.neighbors.items():
             pair, tests = ledger.pairs[sender], channel.tests
             is_due = pair.is_confirmed and ledger.is_open[sender] and pair.sizing_count < MAX_SIZING_COUNT
-            if not (is_due and (neighbor.sizing_seconds or neighbor.shapes)):
+            if not (is_due and (neighbor.sizing_seconds or neighbor.shapes)) or channel.is_misdescribed(
+                sender
+            ):
                 continue
             rows = ((tests["sender"] == sender) & (tests["score"] > CERTAIN_SCORE)).nonzero()[0]
             has_shape = np.isin(tests["probe"][rows], list(neighbor.shapes))
@@ -166,11 +174,12 @@ def _request_train(ledger: Ledger, suspect: Suspect) -> tuple[Any, ...]:
         lag_seconds = max(
             lag_seconds, 1.25 * shape.fall.total_seconds + LATE_READING_COUNT * channel.period_seconds
         )
-    if test["width_seconds"] > width * cell_seconds:
+    min_seconds = max(float(test["width_seconds"]), channel.horizon_seconds * channel.is_misdescribed(sender))
+    if min_seconds > width * cell_seconds:
         # Its cells must be as long as the pulses that show the response, however strong that is.
-        width, count = math.ceil(test["width_seconds"] / cell_seconds), min_count
+        width, count = math.ceil(min_seconds / cell_seconds), min_count
     if raw := channel.model.neighbors.get(sender, Neighbor()).raw_responses.get(probe):
-        width, count, min_count, lag_seconds = shape_raw_train(channel, raw, float(test["width_seconds"]))
+        width, count, min_count, lag_seconds = shape_raw_train(channel, raw, min_seconds)
     # A reading whose measurements lie on both sides of a cell boundary is unusable.
     if (spread_seconds := channel.model.sensor.spread_seconds) > MAX_IGNORED_SPREAD_CELLS * cell_seconds:
         width = max(width, round(channel.period_seconds / cell_seconds))
@@ -242,11 +251,22 @@ def _request_screening(
     hold_seconds = np.maximum(min_seconds, 2.0 * tests["push_seconds"])  # The gaps are as wide as the pulses.
     deficits = np.maximum(tests["deficit"], _compute_gain_rate(channel) * hold_seconds)
     requests["min_cell_count"] = count_repeats(ledger, channel, requests)
-    requests["width_cells"] = np.ceil(tests["width_seconds"] / channel.settings.trial_seconds)
+    is_misdescribed = np.isin(tests["sender"], [*filter(channel.is_misdescribed, channel.model.neighbors)])
+    widths = np.maximum(tests["width_seconds"], channel.horizon_seconds * is_misdescribed)
+    requests["width_cells"] = np.ceil(widths / channel.settings.trial_seconds)
     requests["deficit"] = np.where(is_first, first_deficits, deficits.clip(0.1, 1e3))
     delays = np.where(is_first, _compute_max_delay(channel) * (factors == 1), tests["delay"])
     delays = np.maximum(delays, _compute_max_delay(channel) * (min_seconds > 0))
     requests["lag_cells"] = np.minimum(delays / channel.settings.trial_seconds + 0.5, MAX_CELLS)
+    return requests
+
+
+def _request_step_test(channel: ChannelState, step: Suspect) -> Table:
+    """Return the request for one long pulse."""
+    requests = np.zeros(1, demand.REQUEST_DTYPE)
+    requests[["sender", "probe"]] = channel.tests[["sender", "probe"]][step.test].item()
+    requests["channel"], requests["rule_id"], requests["deficit"] = step.channel, RuleId.SIZING, 0.1
+    requests["width_cells"] = math.ceil(compute_step_seconds(channel) / channel.settings.trial_seconds)
     return requests
 
 
@@ -293,7 +313,8 @@ def _list_neighbors(ledger: Ledger, channel: ChannelState, index: int) -> Table:
     return np.asarray(rows[rows["is_required"] | rows["is_surveyed"]])
 
 
-def _describe_channel(channel: ChannelState, deficit: float) -> tuple[Any, ...]:
+def _describe_channel(channel: ChannelState, deficit: float, empty_count: int) -> tuple[Any, ...]:
+    """`empty_count` is the largest of the open pairs."""
     bound, delay_seconds = channel.compute_lag_bound(channel.planned_ranges), _compute_max_delay(channel)
     own = channel.model.own_lag
     # A loop that could not push may still have a transient, which no term of the model describes.
@@ -307,8 +328,13 @@ def _describe_channel(channel: ChannelState, deficit: float) -> tuple[Any, ...]:
     proven = (x for x in channel.model.neighbors.values() if x.is_confirmed or x.curves or x.previous_effects)
     delays = (x.lag.delay for x in proven if x.size and x.lag)
     settling_seconds = max([settling_seconds, *delays])
+    settling_seconds += (
+        channel.period_seconds * channel.model.counter.is_counter
+    )  # A rate needs two readings.
     if not channel.is_calibrated and len(channel.model.segments) > 1:
         settling_seconds += MIN_DIFFERENCE_COUNT * channel.period_seconds / 2
+    # A job that fills a hold has one reading before it, which a sensor that repeats values always loses.
+    settling_seconds += channel.period_seconds * min(2 * max(empty_count - 1, 0), MAX_ADDED_REFERENCE_COUNT)
     projected_seconds = deficit / _compute_gain_rate(channel)
     return (
         settling_seconds,
@@ -380,18 +406,24 @@ def _list_first_washouts(ledger: Ledger, index: int, screening: Table) -> dict[i
 def build_payload(ledger: Ledger) -> bytes:
     """Return the encoded `DemandPayload`. Without open pairs, it only reports lags."""
     suspects, trains = ledger.select_suspects(), defaultdict(list)
-    unsized = select_unsized_tests(ledger)
+    unsized, steps = select_unsized_tests(ledger), select_step_tests(ledger)
     for suspect in (suspects | unsized).values():
         trains[suspect.channel].append(suspect)
     is_coupled = np.array([pair.is_confirmed for pair in ledger.pairs], bool)
     is_coupled[list(suspects)] = True
     requests, neighbors, unscreened_channels = [], [], []
     washouts: list[tuple[int, bool, float]] = []
+    empty_count = max((x.empty_count for x in itertools.compress(ledger.pairs, ledger.is_open)), default=0)
     channels = np.zeros(len(ledger.channels) if ledger.is_open.any() else 0, demand.CHANNEL_DTYPE)
     for index, channel in enumerate(ledger.channels[: len(channels)]):
         is_screened = ledger.mark_screened_tests(channel, is_coupled)
-        if not (is_screened.any() or trains[index]):
+        if steps:  # A step test must be its sender's first pulse in a hold.
+            is_screened &= ~np.isin(channel.tests["sender"], list(steps))
+        channel_steps = {sender: x for sender, x in steps.items() if x.channel == index}
+        if not (is_screened.any() or trains[index] or channel_steps):
             continue
+        requests += [_request_step_test(channel, x) for x in channel_steps.values()]
+        washouts += [(x, False, 2 * compute_step_seconds(channel)) for x in channel_steps]
         requests.append(screening := _request_screening(ledger, index, is_screened, is_coupled))
         senders = set(screening["sender"].tolist())
         washouts += [(x, False, compute_screening_washout(ledger, index, x)) for x in sorted(senders)]
@@ -413,7 +445,7 @@ def build_payload(ledger: Ledger) -> bytes:
             2 * len(trains[index]) * compute_first_deficit(1 - ledger.settings.detection_probability)
         )
         channels[index] = _describe_channel(
-            channel, float(screening["deficit"].sum(dtype=float)) + train_deficit
+            channel, float(screening["deficit"].sum(dtype=float)) + train_deficit, empty_count
         )
     payload = demand.DemandPayload(
         demand.compute_layout_checksum(ledger.list_senders(), (x.model.id for x in ledger.channels)),

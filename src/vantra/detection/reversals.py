@@ -7,6 +7,7 @@ therefore discarded, for all of the sender's probes, and the verdict lists their
 from collections.abc import Mapping, Sequence
 
 import numpy as np
+from msgspec.structs import replace
 
 from vantra.detection.channel import HARMFUL_SIGNS, ChannelState
 from vantra.detection.evidence import LOOK_DTYPE, Neighbor, PairEvidence, Table
@@ -42,6 +43,7 @@ def discard_reversed_looks(
         pair.observed_responses = [x for x in pair.observed_responses if x.channel != model.id]
         if HARMFUL_SIGNS[channel.configuration.goal] * look.effect > 0:
             effect = Effect(model.id, probe, float(look.effect), float(look.error), model.baseline)
+            effect = replace(effect, horizon_seconds=channel.counter_horizon_seconds)
             others = (x for x in pair.reversed_harms if (x.channel, x.probe_index) != (model.id, probe))
             pair.reversed_harms = [*others, effect]
     return bool(reversals)

@@ -28,6 +28,7 @@ from vantra.diagnosis.corners import (
     list_harmful_orthants,
     scale_levels,
 )
+from vantra.diagnosis.counters import unwrap_counters
 from vantra.diagnosis.curves import Curve, Prior, fit_curve, select_points
 from vantra.diagnosis.directions import MAX_LEVEL, Direction, find_level, scale_direction, split_sides
 from vantra.diagnosis.error_codes import remove_error_codes
@@ -179,7 +180,7 @@ class Assessment:
         self.max_level = math.floor(MAX_LEVEL * amplitude)
         self.requests: list[PushRequest] = []
         self._raw_recordings = {(x.receiver, x.tokens[0]): x for x in recordings}
-        self._recordings = remove_error_codes(case.targets, recordings)
+        self._recordings = remove_error_codes(case.targets, unwrap_counters(case.targets, recordings))
         self._abandoned = abandoned
         self._fits = fits or FitCache()
         self._split_recordings: dict[Target, list[SplitRecording]] = {}

@@ -26,6 +26,12 @@ def compute_harm(goal: str | None, effects: FloatArray) -> FloatArray:
     return np.abs(effects) if goal is None else effects if goal == "minimize" else -effects
 
 
+def _compute_default_horizon(channel: Channel, max_hold_seconds: float) -> float:
+    """A response with a declared lag moves at its first rate for at most that long."""
+    declared = channel.max_lag_seconds or 0.0
+    return declared if declared > max_hold_seconds / 2 else DEFAULT_HORIZON_SECONDS
+
+
 class Target(NamedTuple):
     """One moment of one receiver's channel."""
 
@@ -59,9 +65,7 @@ class Target(NamedTuple):
 
     def convert_to_level(self) -> "Target":
         """Short pulses then measure only the immediate part of the response, and `raw_check.py` its rate."""
-        # A response with a declared lag moves at its first rate for at most that long.
-        declared = self.channel.max_lag_seconds or 0.0
-        horizon = declared if declared > self.max_hold_seconds / 2 else DEFAULT_HORIZON_SECONDS
+        horizon = _compute_default_horizon(self.channel, self.max_hold_seconds)
         return self._replace(
             horizon_seconds=self.horizon_seconds or horizon, expected_lag=Lag(0.0, self.expected_lag.delay)
         )
@@ -128,6 +132,12 @@ def list_targets(
             "variance" in moments
         ):  # The added noise may hide a harm of the mean, which a smaller push has too.
             moments.setdefault("mean", [])
+        if (
+            channel.kind == "level"
+            or summary.is_counter
+            or any(x.horizon_seconds for x in moments.get("mean", ()))
+        ):
+            horizon = horizon or _compute_default_horizon(channel, max_hold_seconds)
         targets += [
             Target(
                 receiver.id,

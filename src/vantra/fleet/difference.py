@@ -169,6 +169,7 @@ def _describe_receiver(loop: Loop, settings: Settings) -> list[tuple[str, object
             channel.id,
             (
                 channel.unit,
+                channel.kind,
                 set(loop.get_channel_resources(channel)),
                 channel.lag_seconds,
                 channel.max_lag_seconds,

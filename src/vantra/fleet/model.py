@@ -58,6 +58,9 @@ class Channel(_Configuration, frozen=True):
     min_effect_absolute: float | None = None
     # Bound on the time constant plus the delay of any neighbor's effect; None derives it.
     max_lag_seconds: float | None = None
+    # A counter accumulates and may wrap or reset. A level, such as a charge, keeps moving during a push.
+    # A gauge settles. None derives it from the readings.
+    kind: Literal["gauge", "counter", "level"] | None = None
 
     @property
     def has_guardrail(self) -> bool:
@@ -88,6 +91,10 @@ class Loop(_Configuration, frozen=True):
     def remove_inventory_fields(self) -> "Loop":
         """Return the loop without the fields that no experiment uses, and that agents of 0.4.0 reject."""
         return replace(self, labels={}, replaces=None) if self.labels or self.replaces else self
+
+    def remove_channel_kinds(self) -> "Loop":
+        """Return the loop without `Channel.kind`, which no agent uses and those of 0.4.0 reject."""
+        return replace(self, channels=tuple(replace(x, kind=None) for x in self.channels))
 
     def get_trial_seconds(self, settings: Settings) -> float:
         return self.trial_seconds or settings.trial_seconds

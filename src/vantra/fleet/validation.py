@@ -355,6 +355,8 @@ def _check_channel(channel: Channel, loop: Loop) -> _Violations:
     yield from _check_positive(channel, "min_effect_absolute")
     if channel.min is not None and channel.max is not None and channel.min >= channel.max:
         yield "min", channel.min, f"must be below max ({channel.max})"
+    if channel.kind == "counter" and channel.has_guardrail:
+        yield "kind", channel.kind, "must not have min or max; guard its rate as a channel of its own"
     if channel.resources:
         yield from _check_references("resources", channel.resources, loop.resources, "the loop's resources")
     elif channel.resources is not None:

@@ -32,7 +32,8 @@ _TEXTS = {
     "push_limit": ("The sender reached its limit on pushes.", "Raise its max_pushes_per_day."),
     "stuck_sensor": (
         "The receiver's sensor appears to be stuck.",
-        "Repair it or remove the channel. A count that never changes looks the same.",
+        "Repair it or remove the channel. A count that never changes looks the same, and so does a moving "
+        "maximum or median: report the unfiltered value.",
     ),
     "missing_readings": (
         "Too many of the receiver's readings were missing.",
@@ -65,6 +66,11 @@ _TEXTS = {
     "investigation": (
         "An investigation had priority on its resources.",
         "Wait for the investigation to end, or cancel it.",
+    ),
+    "irregular_response": (
+        "The channel has a response that no lag describes, as of a latch, a full tank or a moving maximum.",
+        "Report the flow or the unfiltered value as a channel. Otherwise declare the channel's kind, and set "
+        "its min_effect_absolute to the smallest change that matters.",
     ),
 }
 REASON_DESCRIPTIONS = {reason: ReasonDescription(*_TEXTS[reason]) for reason in UndecidedReason}

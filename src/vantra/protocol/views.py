@@ -13,7 +13,7 @@ from vantra.fleet.model import Loop, ParameterAmplitudes
 from vantra.fleet.visibility import UNRESTRICTED, Visibility
 from vantra.protocol.fleets import PendingChange
 from vantra.protocol.reasons import ReasonDescription
-from vantra.protocol.verdicts import EvidenceTrace, TimeSpan, UndecidedReason, Verdict
+from vantra.protocol.verdicts import Effect, EvidenceTrace, TimeSpan, UndecidedReason, Verdict
 
 DEFAULT_PAGE_SIZE = 100
 MAX_PAGE_SIZE = 10_000
@@ -53,6 +53,9 @@ class EffectRow(msgspec.Struct, frozen=True, gc=False):
     moment: Literal["mean", "variance"]
     longest_push_seconds: float | None  # None if not recorded.
     min_effect: float | None  # Of the channel, at the time of the verdict. None if not recorded.
+    # The channel integrates the effect, which is the change within this time and does not settle. Else None.
+    horizon_seconds: float | None
+    rate_per_hour: float | None  # Of such an effect.
 
 
 class BoundRow(msgspec.Struct, frozen=True, gc=False):
@@ -67,6 +70,7 @@ class BoundRow(msgspec.Struct, frozen=True, gc=False):
     # The smallest such response that is excluded. None if not recorded, or if no release is excluded.
     release_effect: float | None
     raw_effect: float | None  # See `ChannelBound.raw_effect`.
+    horizon_seconds: float | None  # Of a counter: the sizes are changes of its increase within this time.
 
 
 class VerdictFields(msgspec.Struct, frozen=True, gc=False):
@@ -103,6 +107,7 @@ class VerdictFields(msgspec.Struct, frozen=True, gc=False):
     effects: Sequence[EffectRow]
     bounds: Sequence[BoundRow]
     earlier_bounds: Sequence[BoundRow]
+    rate_per_hour: float | None  # Of the confirmed effect, if the channel integrates it.
 
 
 class VerdictRow(VerdictFields, frozen=True, gc=False):
@@ -112,15 +117,21 @@ class VerdictRow(VerdictFields, frozen=True, gc=False):
 
 
 # The leading fields that a row copies from a `Verdict`.
-get_copied_fields = attrgetter(*VerdictFields.__struct_fields__[:-3])
+get_copied_fields = attrgetter(*VerdictFields.__struct_fields__[:-4])
+
+
+def _build_effect_row(effect: Effect) -> EffectRow:
+    fields: tuple[Any, ...] = (*astuple(effect), effect.rate_per_hour)
+    return EffectRow(*fields)
 
 
 def build_verdict_row(verdict: Verdict, is_outdated: bool = False) -> VerdictRow:
     fields: tuple[Any, ...] = (
         *get_copied_fields(verdict),
-        [EffectRow(*astuple(effect)) for effect in verdict.list_effects()] if verdict.coupled else [],
+        [_build_effect_row(effect) for effect in verdict.list_effects()] if verdict.coupled else [],
         [BoundRow(*astuple(bound)) for bound in verdict.bounds],
         [BoundRow(*astuple(bound)) for bound in verdict.earlier_bounds],
+        verdict.rate_per_hour,
         is_outdated,
     )
     return VerdictRow(*fields)
@@ -187,6 +198,7 @@ class EstimateView(msgspec.Struct, frozen=True, gc=False):
     push_values: dict[str, float]
     neutral_values: dict[str, float]
     open_rules: tuple[str, ...]  # The rules that keep the pair from a verdict, such as `raw_readings`.
+    horizon_seconds: float | None = None  # As in `EffectRow`.
 
 
 class PairSummary(msgspec.Struct, frozen=True, gc=False):

@@ -57,6 +57,7 @@ class Alert(msgspec.Struct, frozen=True, array_like=True, gc=False):
     harmful_sweep_id: int = 0
     # Like `reference`, among the later verdicts that do not cover its push. It may have no effects.
     partial_reference: Verdict | None = None
+    horizon_seconds: float | None = None  # If `size` is a rate; see `Effect`.
 
     def is_announced(self, destination: int) -> bool:
         return self.announced_destinations is None or destination in self.announced_destinations

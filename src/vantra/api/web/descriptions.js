@@ -31,11 +31,15 @@ export function sortEffects({ effects }) {
 
 export const classifyCoupling = (verdict) => classifyEffect(sortEffects(verdict)[0]);
 
-export const formatEffectSize = ({ effect, unit, moment }) =>
-  (moment === "variance" ? "standard deviation " : "") + formatChange(effect, unit);
+/** Format a `size` of an effect, an estimate or a bound. One with a horizon is a rate, and is shown per hour. */
+export const formatSize = (size, { unit, horizon_seconds: seconds }, format = formatQuantity) =>
+  seconds ? `${format((size * 3600) / seconds, unit)} per hour` : format(size, unit);
+
+export const formatEffectSize = (effect) =>
+  (effect.moment === "variance" ? "standard deviation " : "") + formatSize(effect.effect, effect, formatChange);
 
 export const formatEstimate = (estimate) =>
-  `${formatEffectSize(estimate)} ± ${formatQuantity(estimate.effect_error, estimate.unit)}`;
+  `${formatEffectSize(estimate)} ± ${formatSize(estimate.effect_error, estimate)}`;
 
 /** Return the verdict with only its effects through `resource`, which the API accepts in any case. */
 export function selectResourceEffects(verdict, resource) {
@@ -68,7 +72,7 @@ export const describePath = ({ unheld_loops: loops }) =>
 export function describeEffect(verdict, effect) {
   const subject = `${effect.moment === "variance" ? "the standard deviation of " : ""}${effect.channel} of ${verdict.receiver}`;
   const percent = effect.percent === null ? "" : ` (${formatPercentChange(effect.percent)})`;
-  const change = `${effect.effect > 0 ? "rises" : "falls"} by ${formatQuantity(Math.abs(effect.effect), effect.unit)}${percent}`;
+  const change = `${effect.effect > 0 ? "rises" : "falls"} by ${formatSize(Math.abs(effect.effect), effect)}${percent}`;
   return `When ${verdict.sender} ${describePush(effect.push_values, verdict.neutral_values)}, ${subject} ${change}${describePath(verdict)}.`;
 }
 
@@ -83,9 +87,10 @@ export function describeLagRange({ lag_seconds: seconds }) {
 }
 
 /** The time that a response which the sender's own trials keep on may take to end. */
-export function describeReleaseRange({ release_seconds: seconds, release_effect: size, unit }) {
+export function describeReleaseRange(bound) {
+  const { release_seconds: seconds, release_effect: size } = bound;
   if (seconds === null || seconds === undefined) return "not recorded";
-  const minimum = size ? `, from ${formatQuantity(size, unit)}` : "";
+  const minimum = size ? `, from ${formatSize(size, bound)}` : "";
   return seconds > 0 ? `up to ${Math.round(seconds)} s${minimum}` : "none";
 }
 
@@ -95,8 +100,8 @@ export function describeBounds(verdict, resource) {
     .filter((bound) => bound.ruled_out_effect !== null && (!resource || bound.resources.includes(resource)))
     .map(
       (bound) =>
-        `An effect of ${formatQuantity(bound.ruled_out_effect, bound.unit)} or more on ${bound.channel} is ruled out.` +
-        (bound.raw_effect ? ` Through its outliers or shifts, only from ${formatQuantity(bound.raw_effect, bound.unit)}.` : "") +
+        `An effect of ${formatSize(bound.ruled_out_effect, bound)} or more on ${bound.channel} is ruled out.` +
+        (bound.raw_effect ? ` Through its outliers or shifts, only from ${formatSize(bound.raw_effect, bound)}.` : "") +
         ` Lags tested: ${describeLagRange(bound)}. Releases tested: ${describeReleaseRange(bound)}.`,
     );
   return sentences.join(" ") || `No bound is recorded${resource ? ` for the channels on ${resource}` : ""}.`;

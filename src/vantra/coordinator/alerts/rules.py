@@ -160,10 +160,13 @@ def _iterate_coupling_alerts(
         identity = _build_identity(topology, AlertKind.COUPLING, verdict, *key)
         size = harm.effect if harm else firing[AlertKind.COUPLING, *key].size
         unit = channel.unit if harm else firing[AlertKind.COUPLING, *key].unit
+        horizon = harm.horizon_seconds if harm else firing[AlertKind.COUPLING, *key].horizon_seconds
         if change == "grown":
             growth_identity = replace(identity, kind=AlertKind.GROWTH, verdict_version=verdict.version)
             previous_size = baseline.effects[0].effect if baseline and baseline.effects else 0.0
-            yield Alert(growth_identity, channel.unit, size, now, previous_size=previous_size)
+            yield Alert(
+                growth_identity, channel.unit, size, now, previous_size=previous_size, horizon_seconds=horizon
+            )
         elif change in (None, "rebased") and (growth := firing.get((AlertKind.GROWTH, *key))):
             version = growth.identity.verdict_version
             # A growth that only a partial push has shown ends if the full push shows none.
@@ -175,7 +178,15 @@ def _iterate_coupling_alerts(
             partial_reference = _build_reference(receiver, verdict, key)
         elif harm and (change or not reference):
             reference, partial_reference = _build_reference(receiver, verdict, key), None
-        yield Alert(identity, unit, size, now, reference=reference, partial_reference=partial_reference)
+        yield Alert(
+            identity,
+            unit,
+            size,
+            now,
+            reference=reference,
+            partial_reference=partial_reference,
+            horizon_seconds=horizon,
+        )
 
 
 def _build_reference(receiver: Loop, verdict: Verdict, key: EffectKey) -> Verdict:

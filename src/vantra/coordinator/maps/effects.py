@@ -56,7 +56,9 @@ def list_bounds(verdict: Verdict) -> Sequence[ChannelBound | BoundRow]:
     if verdict.bounds or verdict.coupled:
         return verdict.bounds
     return [
-        BoundRow(verdict.channel, verdict.ruled_out_effect, verdict.ruled_out_lag_seconds, None, None, None)
+        BoundRow(
+            verdict.channel, verdict.ruled_out_effect, verdict.ruled_out_lag_seconds, None, None, None, None
+        )
     ]
 
 

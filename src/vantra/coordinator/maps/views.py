@@ -55,6 +55,7 @@ def describe_verdict(fleet: FleetVersion, verdict: Verdict) -> VerdictView:
         [_describe_effect(sender, receiver, verdict, effect, pushes) for effect in verdict.list_effects()],
         [describe_bound(sender, receiver, bound) for bound in list_bounds(verdict)],
         [describe_bound(sender, receiver, bound) for bound in verdict.earlier_bounds],
+        verdict.rate_per_hour,
         sender.owner,
         receiver.owner,
         list_shared_resources(sender, receiver, verdict.channel),
@@ -105,6 +106,7 @@ def describe_estimate(topology: Topology, state: ReceiverState, sender_id: str) 
         sender.compute_push_values(probe_index, 1.0) if probe_index < sender.probe_count else {},
         sender.get_neutral_values(),
         estimate.open_rules,
+        estimate.horizon_seconds,
     )
 
 
@@ -116,6 +118,7 @@ def describe_bound(sender: Loop, receiver: Loop, bound: ChannelBound | BoundRow)
         bound.release_seconds,
         bound.release_effect,
         bound.raw_effect,
+        bound.horizon_seconds,
         list_shared_resources(sender, receiver, bound.channel),
         find_channel(receiver, bound.channel).unit,
     )
@@ -127,6 +130,7 @@ def _describe_effect(
     channel = find_channel(receiver, effect.channel)
     fields: tuple[Any, ...] = (
         *astuple(effect),
+        effect.rate_per_hour,
         list_shared_resources(sender, receiver, effect.channel),
         pushes.get(effect.probe_index, {}),
         channel.unit,

@@ -52,6 +52,8 @@ def _compute_margin_fraction(verdict: Verdict, sender: Loop, receiver: Loop) -> 
 
 def _compute_effect_fraction(effect: Effect, channel: Channel) -> float:
     """The sign is ignored, because a controller that rejects a push overshoots the other way at its end."""
+    if effect.horizon_seconds:  # A long enough push uses any margin.
+        return math.inf
     size = abs(effect.effect) + STANDARD_DEVIATION_COUNT * effect.effect_error
     if effect.moment == "variance":
         size *= STANDARD_DEVIATION_COUNT

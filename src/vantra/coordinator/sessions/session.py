@@ -141,7 +141,7 @@ class Session:
         self.loop, self._settings = loop, topology.settings
         # No agent uses the groups, whose ids can exceed the size of a frame.
         loop, settings = (
-            _expand_probes(loop.remove_inventory_fields()),
+            _expand_probes(loop.remove_inventory_fields().remove_channel_kinds()),
             replace(topology.settings, exclusion_groups=(), max_release_seconds=None),
         )
         if previous and (previous.loop, previous.settings) == (loop, settings):

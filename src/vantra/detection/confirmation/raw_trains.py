@@ -14,7 +14,7 @@ from vantra.detection.channel import ChannelState
 from vantra.detection.confirmation import cfar
 from vantra.detection.evidence import Neighbor, RawResponse, Segment
 from vantra.detection.model.design import compute_median
-from vantra.detection.model.raw_views import RawView, unwrap_counter
+from vantra.detection.model.raw_views import RawView
 from vantra.detection.model.responses import list_unit_pulses
 from vantra.experiment.lag import FloatArray
 from vantra.experiment.trains import MAX_CELL_COUNT, MIN_CELL_COUNT
@@ -46,7 +46,7 @@ class RawTrain:
     ) -> None:
         self._segment, self._view, self._trial_seconds = segment, view, channel.trial_seconds
         self._steps = list_unit_pulses(np.column_stack([boundaries, np.full(len(boundaries), math.inf)]))
-        self._first_edge, self._period_seconds = boundaries[0] + view.delay, channel.period_seconds
+        self._first_edge = boundaries[0] + view.delay
         self._block_seconds = (boundaries[1] - boundaries[0]) / BLOCKS_PER_CELL
         (times, values), (code_times, codes) = segment.get_readings(), segment.get_codes()
         margin = REFERENCE_COUNT * channel.period_seconds
@@ -61,10 +61,7 @@ class RawTrain:
 
     def measure_steps(self, scale: float) -> cfar.Steps:
         """Return the equations for effects in units of `scale`."""
-        values = self.values - self._level
-        if self._view.is_counter:
-            values = unwrap_counter(self.times, values, self._period_seconds)
-        series = self._view.transform_readings(values) / scale
+        series = self._view.transform_readings(self.values - self._level) / scale
         templates = self._view.compute_templates(self.times, self._steps, self._trial_seconds)
         # The test weighs schedules as if the noise were white, which holds for the sums of long blocks.
         blocks = np.floor((self.times[1:] - self._first_edge) / self._block_seconds)

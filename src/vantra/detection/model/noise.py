@@ -33,6 +33,7 @@ _SHAPES = np.array(
 )
 MIN_REFINED_COUNT = 300  # Readings that resolve a spectrum more finely than `_SHAPES`.
 INITIAL_SPECTRUM = (0.98, 0.008, 0.1, 5.0, 0.0, 0.0, 1.0)
+RANDOM_WALK_SPECTRUM = (0.1, 1.8, 0.0, 5.0, 0.0, 0.0, 1.0)  # Of a counter's value, which may be rounded.
 
 
 class Residuals(NamedTuple):

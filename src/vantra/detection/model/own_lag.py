@@ -34,6 +34,7 @@ VARIANCE_WINDOW = 7
 MAX_PASS_COUNT = 3
 MIN_SPARE_READING_COUNT = 10  # Beyond one for each pulse.
 MAX_QUANTUM_RATIO = 1e6  # To the range of the readings. No lag shows below it, and its square stays finite.
+INTEGRATING_TRIALS = 120  # A response with a longer time constant is a ramp throughout a default hold.
 MIN_RAMP_TRIALS = 1 / 6  # A shorter ramp is a step. It equals the shortest time constant of the search grid.
 
 
@@ -49,6 +50,7 @@ class OwnLag(msgspec.Struct, array_like=True, frozen=True):
     assumed_since: float | None = None  # The service time at which a sweep first assumed it.
     # The verified `lag` and `error` that `shape` has replaced. They apply again if it is refuted.
     replaced_estimate: tuple[Lag, float] | None = None
+    is_integrating: bool = False  # The channel ramps during own pulses, and keeps its level after them.
 
     @property
     def is_final(self) -> bool:
@@ -311,6 +313,8 @@ def learn_own_lag(
             return known
         # One experiment may have met a stuck sensor.
         return OwnLag(is_absent=known.is_absent or known.was_missed, was_missed=True)
+    if len(pulses) and not is_current and fit.lag.time_constant > INTEGRATING_TRIALS * trial_seconds:
+        return OwnLag(is_absent=True, was_missed=True, is_integrating=True)  # It bounds no neighbor's lag.
     error = transients.compute_error(fit, trial_seconds)
     if (np.diff(ramps) > MIN_RAMP_TRIALS * trial_seconds).any():
         # A nonlinear response may switch anywhere in a ramp, so only the decay after it shows the time

@@ -22,8 +22,17 @@ RAMP_TRIALS = 1e4  # A response with this time constant is a ramp.
 MIN_RISE_COUNT = 3  # Pulses whose scatter gives an error.
 MIN_GAP_TRIALS = 2.5  # Before a pulse, so that its rise does not include the fall of the previous one.
 NUISANCE_SCORE = 4.0  # In standard errors. Chance seldom gives any of the tests more.
+BASE_QUANTILE = 0.15  # Of a hold's readings. It is the level without a load that fills up to 70% of them.
+MIN_LOAD_FRACTION = 0.25  # A reading has a load from this fraction of its usual size.
 
 IndexArray = NDArray[np.intp]
+
+
+def compute_heights(values: FloatArray, sign: float) -> FloatArray:
+    """Return the distances from the level without a load, which has the `sign`, along the last axis."""
+    ordered = np.sort(values := math.copysign(1.0, sign) * values)  # NaNs come last.
+    indexes = (BASE_QUANTILE * np.isfinite(values).sum(axis=-1, keepdims=True)).astype(int)
+    return np.asarray(values - np.take_along_axis(ordered, indexes, axis=-1))
 
 
 class RawView(msgspec.Struct, array_like=True, frozen=True):
@@ -33,7 +42,8 @@ class RawView(msgspec.Struct, array_like=True, frozen=True):
     whitening: float  # The fraction of the previous reading that is subtracted; 1 tests the changes.
     time_constant: float  # Of the expected response, in seconds, as is the delay.
     delay: float
-    is_counter: bool = False  # The readings are those of `unwrap_counter`.
+    is_counter: bool = False  # Unused. It keeps the stored position of the next field.
+    load_size: float = 0.0  # Unless it is 0, only a recurring load's differences from this size count.
 
     def filter_series(self, values: FloatArray) -> FloatArray:
         """Whiten along the last axis, which loses the first value."""
@@ -41,6 +51,9 @@ class RawView(msgspec.Struct, array_like=True, frozen=True):
 
     def transform_readings(self, values: FloatArray) -> FloatArray:
         """`values` count from their usual level. Missing ones are NaN, and stay so."""
+        if self.load_size:
+            fractions = compute_heights(values, self.load_size) / abs(self.load_size)
+            values = self.load_size * (fractions - 1) * (fractions > MIN_LOAD_FRACTION)
         return self.filter_series(values.clip(-self.limit, self.limit))
 
     def compute_responses(self, times: FloatArray, pulses: FloatArray, trial_seconds: float) -> FloatArray:
@@ -59,23 +72,6 @@ class RawSize(msgspec.Struct, array_like=True, frozen=True):
     effect: float
     error: float
     seconds: float
-
-
-def unwrap_counter(
-    times: FloatArray,
-    values: FloatArray,
-    period_seconds: float,
-    is_used: NDArray[np.bool_] | bool = True,
-    is_neutral: NDArray[np.bool_] | bool = True,
-) -> FloatArray:
-    """Return what a counter has gained beyond its usual rate, without its wraps, resets and gaps.
-
-    Of the changes between the readings, `is_used` selects those to keep, and `is_neutral` the usual ones.
-    """
-    changes, is_regular = np.diff(values), np.rint(np.diff(times) / period_seconds) == 1
-    usual = np.median(changes[is_regular & is_neutral] if (is_regular & is_neutral).any() else changes)
-    is_regular &= np.sign(np.sign(changes).sum()) * changes >= -abs(usual)
-    return np.append(0.0, ((changes - usual) * (is_regular & is_used)).cumsum())
 
 
 class RawHold(NamedTuple):

@@ -21,10 +21,11 @@ from vantra.detection.model.coincidences import EVENT_SCORE
 from vantra.detection.model.design import compute_median
 from vantra.detection.model.kalman import MEDIAN_DEVIATION
 from vantra.detection.model.neighbors import apply_own_shape
-from vantra.detection.model.own_lag import MIN_RAMP_TRIALS, learn_own_lag
+from vantra.detection.model.own_lag import MIN_RAMP_TRIALS, OwnLag, learn_own_lag
 from vantra.detection.model.own_shape import is_shape_outweighed, learn_own_shape
 from vantra.detection.plan_changes import list_members, list_unplanned_senders
 from vantra.detection.readings import phases, sensor
+from vantra.detection.readings.counters import CounterEvidence, compute_rates, update_counter_evidence
 from vantra.detection.readings.exact_values import add_codes, ingest_exact_values
 from vantra.detection.readings.phases import CompletedPush, HoldContext, Push
 from vantra.experiment.lag import FloatArray, Lag
@@ -116,13 +117,30 @@ class SegmentBuilder:
         self._is_timely &= (self._times > observation.start) & (self._times <= observation.end)
         self._logs: dict[int, list[ParameterLog]] = {}
 
+    def _recognize_counter(self, channel: ChannelState, values: FloatArray) -> bool:
+        """Return whether the channel is a counter. A new answer discards all that its readings have shown."""
+        model, kind = channel.model, channel.configuration.kind
+        counter = (
+            CounterEvidence(kind == "counter") if kind else update_counter_evidence(model.counter, values)
+        )
+        if counter.is_counter != model.counter.is_counter:
+            channel.discard_segments()
+            model.sensor = sensor.Sensor()
+            model.own_lag = OwnLag() if self._ledger.loop.parameters else model.own_lag
+        model.counter = counter
+        return counter.is_counter
+
     def ingest_readings(self, channel: ChannelState, pushes: Sequence[Push]) -> Readings:
         """Return the usable readings, and learn the sensor's resolution and sampling from them."""
-        times, model = self._times, channel.model.sensor
+        times = self._times
         values = np.array(
             self._observation.readings.get(channel.model.id) or np.full(len(times), np.nan), float
         )
         indexes = (self._is_timely & (np.abs(values) < MAX_READING)).nonzero()[0]
+        if self._recognize_counter(channel, values[indexes]):
+            values[indexes] = channel.horizon_seconds * compute_rates(times[indexes], values[indexes])
+            indexes = indexes[np.abs(values[indexes]) < MAX_READING]
+        model = channel.model.sensor
         completed = [
             (self._ledger.sender_indexes.get(x.sender), x) for x in pushes if isinstance(x, CompletedPush)
         ]

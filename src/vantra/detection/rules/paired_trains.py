@@ -84,6 +84,6 @@ def pair_response(channel: ChannelState, test: int, response: RawResponse) -> Ra
     if opposite is None or (opposite in known and known[opposite].effect * response.effect > 0):
         return response
     view = response.view
-    is_lasting = view.time_constant > LASTING_TRIALS * channel.trial_seconds and not view.is_counter
+    is_lasting = view.time_constant > LASTING_TRIALS * channel.trial_seconds
     was_needed = probe in known and (known[probe].is_paired or failure_count > 0)
     return replace(response, is_paired=is_lasting or was_needed)

@@ -16,12 +16,13 @@ from msgspec.structs import replace
 from scipy.special import ndtri
 
 from vantra.detection.arrays import BoolArray, IndexArray
-from vantra.detection.channel import CERTAIN_SCORE, VISIBLE_SCORE, ChannelState
+from vantra.detection.channel import CERTAIN_SCORE, STRONG_SCORE, VISIBLE_SCORE, ChannelState
 from vantra.detection.evidence import Neighbor, RawResponse, Table
 from vantra.detection.model.measurement import SUSPECT_SCORE
 from vantra.detection.model.raw_views import HORIZON_TRIALS, RAMP_TRIALS, RawRegression, RawSize, RawView
 from vantra.detection.model.regression import SegmentFit
 from vantra.detection.model.screening import MIN_GROWTH
+from vantra.detection.rules.excursion_sizes import request_load_sizes
 from vantra.detection.rules.interface import Bound, MeasurementRequest, RuleResult
 from vantra.detection.rules.paired_trains import pair_response, request_latch_train
 from vantra.detection.rules.raw_series import EXCURSION_MULTIPLE, RawReadings
@@ -34,6 +35,8 @@ OCCUPANCY_FRACTION = 0.2
 # A push would have to triple the frequency of rarer shifts or bursts to add that much. Instead, it must not
 # move the level by this multiple of its usual change, which takes about one look, or by most of an excursion.
 RARE_SCORE, MAX_RARE_FRACTION = 4.0, 0.75
+# A jump in a strong response is a misfit from these fractions of the smallest excursion and of the response.
+JUMP_FRACTION, MIN_MISFIT_FRACTION = 0.7, 0.25
 MISS_SHARE = 0.25  # Of the miss rate, at each look. Repeated looks spend the rest.
 PASS_MARGIN = 1.0  # Standard errors by which an uncoupled test should pass its next look.
 WIDTH_TIME_CONSTANTS = 3.0  # A pulse lets the excursions' frequency settle for this many of their memories.
@@ -116,14 +119,21 @@ def _bound_effects(
     scales: Sequence[_Scale],
     factors: FloatArray,
     margins: FloatArray,
+    known_sizes: FloatArray,
 ) -> FloatArray:
-    """Return rows by test: the bound, the pushed readings to add (0 if it suffices), and their width."""
+    """Return rows by test: the bound, the pushed readings to add (0 if it suffices), and their width.
+
+    `known_sizes` are those of the senders' confirmed raw responses. An opposite effect under another probe is
+    likely, and may be the pair's only harm, so half of that size is excluded where the excursions allow it.
+    """
     counts, tests = np.maximum(regression.pushed_counts, 1.0), np.arange(len(factors))
     results = np.zeros((3, len(tests)))
     for scale, delay in itertools.product(scales, _list_delays(channel, BOUND_DELAY_TRIALS)):
         estimates = _estimate_effects(regression, scale.views, delay)[1]
         effects, errors, _ = np.abs(estimates[:, estimates[1].argmin(axis=0), tests])
-        errors, sizes = np.sqrt(errors**2 + scale.variance / counts * (factors == 1)), factors * scale.size
+        errors = np.sqrt(errors**2 + scale.variance / counts * (factors == 1))
+        is_known = known_sizes > OCCUPANCY_FRACTION / 2 * scale.views[0].limit
+        sizes = factors * np.where(is_known, np.minimum(scale.size, known_sizes / 2), scale.size)
         # A hold that ends before a delayed response says nothing of it, and the model awaits those.
         bounds = np.where(np.isfinite(errors) | (not delay), effects + margins * errors, 0.0)
         growth = np.maximum(((margins + PASS_MARGIN) * errors / sizes) ** 2, 2 * effects / sizes)
@@ -161,30 +171,34 @@ def _examine_tests(
     """`is_due` marks the tests that no longer wait for the model."""
     tests, horizon = channel.tests[history.indexes], HORIZON_TRIALS * channel.trial_seconds
     keys = tests[["sender", "probe"]].tolist()
-    holds = readings.list_holds(keys) if readings.limits or readings.is_counter else []
+    holds = readings.list_holds(keys) if readings.limits else []
     if not any(len(x.tests) for x in holds):
         return [Bound()] * len(tests)
     regression = RawRegression(holds, len(tests), channel.trial_seconds)
-    ramp = RawView(math.inf, 1.0, RAMP_TRIALS * channel.trial_seconds, 0.0, readings.is_counter)
+    ramp = RawView(math.inf, 1.0, RAMP_TRIALS * channel.trial_seconds, 0.0)
     scales = [_describe_excursions(channel, regression, x, readings.min_size) for x in readings.limits]
-    scales = scales or [_Scale(readings.min_size, 0.0, horizon, [ramp])]
     margin = -float(ndtri(MISS_SHARE * (1 - channel.settings.detection_probability)))
     # A test that has passed is not reopened by every new reading of other senders' holds.
     margins = np.where(history.previous["raw_bound"] > 0, margin / 2, margin)
     factors = np.array([channel.get_probe_factor(*key) for key in keys])
-    bounds, added_counts, widths = _bound_effects(channel, regression, scales, factors, margins)
+    neighbors = [channel.model.neighbors.get(sender, Neighbor()) for sender, _ in keys]
+    known_sizes = np.array(
+        [max((abs(y.effect) for y in x.raw_responses.values()), default=0.0) for x in neighbors]
+    )
+    known_sizes *= history.is_confirmed
+    bounds, added_counts, widths = _bound_effects(channel, regression, scales, factors, margins, known_sizes)
     is_searched, responses = is_due & (regression.look_counts >= MIN_LOOK_COUNT), []
     if is_searched.any():
         views = [view for scale in scales for view in scale.views]
-        if not readings.is_counter:  # An immediate response, and one whose level need not return.
-            views += [replace(views[0], whitening=0.0, time_constant=0.0), ramp]
+        # An immediate response, and one whose level need not return.
+        views += [replace(views[0], whitening=0.0, time_constant=0.0), ramp]
         responses = _find_responses(channel, regression, views)
     widths = np.maximum(widths, horizon * (is_searched | (tests["failure_count"] > 0)))
     is_refuted = is_searched & (tests["failure_count"] > 0) & ~tests["is_variance"]
     results: list[RuleResult] = []
     for test, key in enumerate(keys):
         response = responses[test] if is_searched[test] else None
-        neighbor = channel.model.neighbors.get(key[0], Neighbor())
+        neighbor = neighbors[test]
         is_refuted[test] &= key[1] not in neighbor.shapes  # Its trains may have lacked room for a washout.
         is_tested = key[1] in neighbor.raw_responses and (
             history.is_confirmed[test] or history.train_counts[test]
@@ -197,7 +211,7 @@ def _examine_tests(
             min(float(added_counts[test]) * channel.period_seconds, channel.max_hold_seconds / 4),
             min(float(widths[test]), MAX_WIDTH_HORIZONS * horizon),
             is_deferred=not is_due[test],
-            overrides_model=bool(response or is_refuted[test] or readings.is_counter),
+            overrides_model=bool(response or is_refuted[test]),
             response=response and pair_response(channel, int(history.indexes[test]), response),
         )
         results.append(request if response or added_counts[test] else Bound(float(bounds[test])))
@@ -230,7 +244,11 @@ def _is_misfit(channel: ChannelState, history: RawHistory, test: int, has_excurs
         return True
     if history.train_counts[test] >= MAX_TRAIN_COUNT and not neighbor.shapes:
         return True
+    if failure_count > (probe in neighbor.shapes) and channel.is_misdescribed(sender):
+        return probe in neighbor.raw_responses or not is_confirmed
     # A spread explains excursions, and a shape often needs a second attempt, with washouts.
+    if has_excursions and neighbor.raw_responses and probe not in neighbor.shapes:
+        return True
     if not has_excursions or (probe in neighbor.spreads and failure_count < 2):
         return False
     is_stalled = not row["is_suspect"] and history.look_counts[test] >= MAX_LOOK_COUNT
@@ -242,21 +260,37 @@ def evaluate_rule(fit: RawFit, history: RawHistory) -> dict[int, RuleResult]:
     """Return the result of each test in `history`, by its index in the channel's tests."""
     channel, tests = fit.channel, fit.channel.tests[history.indexes]
     readings, is_visible = RawReadings(*fit, None), tests["score"] > VISIBLE_SCORE
-    is_misfit = is_visible & readings.is_counter
-    for test in (is_visible & ~is_misfit).nonzero()[0].tolist():
+    is_misfit = np.zeros(len(tests), bool)
+    for test in is_visible.nonzero()[0].tolist():
         is_misfit[test] = _is_misfit(channel, history, test, bool(readings.limits))
     # The model is the more precise where it fits, so these longer looks follow its own and the washouts.
     is_due = (history.previous["rule_id"] == RuleId.RAW_READINGS) & (history.previous["deficit"] > 0)
     is_due &= history.is_washed_out | history.is_confirmed
-    is_due |= (history.look_counts >= 2 * MAX_LOOK_COUNT) | is_misfit | readings.is_counter
+    is_due |= (history.look_counts >= 2 * MAX_LOOK_COUNT) | is_misfit
     is_due |= np.isin(tests["sender"], [x for x, y in channel.model.neighbors.items() if y.raw_responses])
     groups = [(readings, ~is_visible)]
     for sender in sorted(set(tests["sender"][is_misfit].tolist())):
         groups.append((RawReadings(*fit, sender), is_misfit & (tests["sender"] == sender)))
     results: dict[int, RuleResult] = dict.fromkeys(history.indexes.tolist(), Bound())
+    for test in ((tests["score"] > STRONG_SCORE) & ~is_misfit & bool(readings.limits)).nonzero()[0].tolist():
+        sender, _, effect = tests[test].item()[:3]
+        min_size = max(JUMP_FRACTION * readings.min_size, MIN_MISFIT_FRACTION * abs(effect))
+        results[int(history.indexes[test])] = Bound(
+            readings.measure_misfit(sender, min_size, channel.horizon_seconds)
+        )
     for readings, selection in groups:
         examined = _examine_tests(channel, readings, history.select_tests(selection), is_due[selection])
         results.update(zip(history.indexes[selection].tolist(), examined, strict=True))
+    may_have_load = (
+        groups[0][0].limits or channel.model.noise.lines or channel.model.noise.unit > 2 * channel.quiet_scale
+    )
+    for index, request in (request_load_sizes(*fit, history.indexes) if may_have_load else {}).items():
+        result, is_deferred = (
+            results[index],
+            request.is_deferred and not is_due[history.indexes == index].any(),
+        )
+        if request.response or isinstance(result, Bound):
+            results[index] = request._replace(is_deferred=is_deferred)
     _add_opposite_probes(channel, results)
     is_known = np.isin(
         tests["sender"], [x for x, y in channel.model.neighbors.items() if y.shapes or y.raw_responses]

@@ -12,7 +12,7 @@ from vantra.detection.channel import VISIBLE_SCORE, ChannelState
 from vantra.detection.model import kalman
 from vantra.detection.model.design import compute_median
 from vantra.detection.model.events import mark_pulses
-from vantra.detection.model.raw_views import RawHold, unwrap_counter
+from vantra.detection.model.raw_views import RawHold
 from vantra.detection.model.regression import SegmentFit
 from vantra.experiment.lag import FloatArray
 
@@ -23,9 +23,9 @@ SCALE_RATIO = 4.0  # Between the scales at which the readings are clipped.
 MAX_SCALE_COUNT = 3
 # Another loop explains this many of the standard deviations that it adds, and this fraction of its response.
 TOLERANCE_SCORE, MISFIT_FRACTION = 4.0, 0.25
+# Jumps belong to a sender from this number, and at this multiple of their rate outside of its pulses.
+MIN_JUMP_COUNT, MIN_JUMP_RATIO = 4, 3.0
 MISFIT_READING_COUNT = 5  # A mistimed edge moves the readings on both of its sides.
-MAX_WRAP_FRACTION = 0.15  # Of the changes of a counter.
-MIN_COUNTER_COUNT = 40  # Changes. The decay of the own transient can be monotonic for most of fewer.
 
 
 class _Series(NamedTuple):
@@ -34,6 +34,7 @@ class _Series(NamedTuple):
     times: FloatArray
     values: FloatArray  # From the usual level.
     excursions: FloatArray  # The sizes of `values`, and 0 where other loops explain them.
+    jumps: FloatArray  # The same for the changes from the previous reading.
 
 
 def _mark_known_looks(channel: ChannelState, fit: SegmentFit, sender: int | None) -> BoolArray:
@@ -68,32 +69,28 @@ def _restore_series(channel: ChannelState, fit: SegmentFit, sender: int | None) 
     sizes = np.abs(responses) + np.abs(design.subtracted - design.level)
     tolerances += MISFIT_FRACTION * maximum_filter1d(sizes, MISFIT_READING_COUNT)
     tolerances += _bound_exploration(channel, fit, sender) / design.scale
-    series = np.array([design.times, values, np.abs(values) * (np.abs(values) > tolerances)])
+    sizes = np.abs([values, np.diff(values, prepend=values[0])])
+    series = np.array([design.times, values, *(sizes * (sizes > tolerances))])
     series[1:] *= design.scale
     if segment.code_times:
         times, codes = segment.get_codes()
         levels = segment.baseline + design.scale * (design.values + design.subtracted - values)
         codes = codes - compute_median(levels)
-        series = np.hstack([series, [times, codes, np.abs(codes)]])
+        series = np.hstack([series, [times, codes, np.abs(codes), 0 * codes]])
         series = series[:, series[0].argsort()]
     return _Series(*series)
 
 
-def _unwrap_series(channel: ChannelState, fit: SegmentFit, sender: int | None) -> _Series:
-    """The model takes a counter's growth for a transient, so other senders' pulses are left out instead."""
-    (times, values), pulses = fit.segment.get_readings(), fit.design.pulses
-    is_known = _mark_known_looks(channel, fit, sender)[pulses[:, 0].astype(int)]
-    edges = pulses[:, 1:3] + (0.0, channel.period_seconds)
-    marks = (~mark_pulses(times[1:], x) for x in (edges[is_known], edges))
-    return _Series(times, unwrap_counter(times, values, channel.period_seconds, *marks), np.empty(0))
+def measure_quiet_scale(holds: Sequence[FloatArray]) -> float:
+    """Return the noise between the excursions."""
+    changes = np.concatenate([np.diff(x) for x in holds])
+    return compute_median(np.abs(changes - compute_median(changes))) / kalman.MEDIAN_DEVIATION / math.sqrt(2)
 
 
-def _compute_min_excursion(
-    channel: ChannelState, holds: Sequence[_Series], is_counter: bool
-) -> tuple[float, float]:
+def _compute_min_excursion(channel: ChannelState, holds: Sequence[_Series]) -> tuple[float, float]:
     """Return the smallest effect that the rule excludes, and the smallest excursion."""
     changes = np.concatenate([np.diff(x.values) for x in holds])
-    scale = compute_median(np.abs(changes - compute_median(changes))) / kalman.MEDIAN_DEVIATION / math.sqrt(2)
+    scale = measure_quiet_scale([x.values for x in holds])
     size, curvatures = EXCURSION_MULTIPLE * channel.min_effect, np.sign(np.diff(changes))
     # Noise reverses two thirds of them. A quantized or a noiseless channel has none between its excursions.
     has_noise = (
@@ -103,7 +100,7 @@ def _compute_min_excursion(
     if has_noise and not channel.configuration.min_effect_absolute:
         # Excursions can inflate the noise unit, so the noise between them counts instead.
         quiet_size = EXCURSION_MULTIPLE * channel.settings.min_effect * scale
-        size = min(max(quiet_size, channel.min_effect * (not is_counter)), size)
+        size = min(max(quiet_size, channel.min_effect), size)
     return size, max(size, channel.min_effect, 2 * EXCURSION_MULTIPLE * scale)
 
 
@@ -115,36 +112,46 @@ def _list_limits(holds: Sequence[_Series], min_excursion: float) -> list[float]:
     return scales
 
 
-def _select_looks(fit: SegmentFit, series: _Series, positions: dict[tuple[int, int], int]) -> RawHold:
+def select_looks(
+    fit: SegmentFit, times: FloatArray, values: FloatArray, positions: dict[tuple[int, int], int]
+) -> RawHold:
     """Keep the valid looks at the tests in `positions`. The looks at one test become one."""
     looks = fit.design.looks.tolist()
     tests = np.array([positions.get((x, y), -1) if is_valid else -1 for x, y, is_valid in looks], np.intp)
     tests = tests[fit.design.pulses[:, 0].astype(int)]
     pulses = fit.design.pulses[tests >= 0]
     tests, pulses[:, 0] = np.unique(tests[tests >= 0], return_inverse=True)
-    return RawHold(series.times, series.values, pulses[pulses[:, 0].argsort(kind="stable")], tests)
-
-
-def _is_counter(fits: Sequence[SegmentFit]) -> bool:
-    """Return whether the readings keep moving in one direction, so that only their rate can settle."""
-    signs = np.sign(np.concatenate([np.diff(x.design.values + x.design.subtracted) for x in fits]))
-    count = np.count_nonzero(signs)
-    return bool(count >= MIN_COUNTER_COUNT and abs(signs.sum()) > (1 - 2 * MAX_WRAP_FRACTION) * count)
+    return RawHold(times, values, pulses[pulses[:, 0].argsort(kind="stable")], tests)
 
 
 class RawReadings:
     """The readings of `fits`. Of the visible responses, only those to `sender` stay in them."""
 
     def __init__(self, channel: ChannelState, fits: Sequence[SegmentFit], sender: int | None) -> None:
-        self._fits, self.is_counter = fits, _is_counter(fits)
-        self._series = [
-            (_unwrap_series if self.is_counter else _restore_series)(channel, x, sender) for x in fits
-        ]
+        self._fits, self._series = fits, [_restore_series(channel, x, sender) for x in fits]
         # `min_size` is the smallest effect that the rule excludes.
-        self.min_size, min_excursion = _compute_min_excursion(channel, self._series, self.is_counter)
+        self.min_size, min_excursion = _compute_min_excursion(channel, self._series)
         self.limits = _list_limits(self._series, min_excursion)  # The scales of the excursions, descending.
+
+    def measure_misfit(self, sender: int, min_size: float, tail_seconds: float) -> float:
+        """Return the largest jump in the sender's pulses if the jumps are concentrated there; else 0."""
+        counts, largest = np.zeros((2, 3)), 0.0  # Jumps and readings, inside and outside; holds.
+        for fit, series in zip(self._fits, self._series, strict=True):
+            pulses = fit.design.pulses
+            edges = pulses[fit.design.looks["sender"][pulses[:, 0].astype(int)] == sender, 1:3]
+            is_inside = mark_pulses(series.times, edges + np.array([0.0, tail_seconds]))
+            is_jump = series.jumps > min_size
+            counts[0] += (is_jump & is_inside).sum(), (is_jump & ~is_inside).sum(), is_jump[is_inside].any()
+            counts[1] += is_inside.sum(), (~is_inside).sum(), is_inside.any()
+            largest = max(largest, float(series.jumps[is_inside].max(initial=0.0)))
+        inside_rate, outside_rate, hold_fraction = counts[0] / counts[1].clip(min=1)
+        is_gathered = inside_rate > MIN_JUMP_RATIO * outside_rate and 2 * hold_fraction >= 1
+        return largest * bool(is_gathered and counts[0, 0] >= MIN_JUMP_COUNT)
 
     def list_holds(self, keys: Sequence[tuple[int, int]]) -> list[RawHold]:
         """Return the holds with their looks at the tests that have the senders and probes in `keys`."""
         positions = {key: position for position, key in enumerate(keys)}
-        return [_select_looks(x, y, positions) for x, y in zip(self._fits, self._series, strict=True)]
+        return [
+            select_looks(x, y.times, y.values, positions)
+            for x, y in zip(self._fits, self._series, strict=True)
+        ]

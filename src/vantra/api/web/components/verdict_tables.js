@@ -6,9 +6,10 @@ import {
   describePush,
   describeReleaseRange,
   formatEstimate,
+  formatSize,
 } from "../descriptions.js";
 import { createElement } from "../dom.js";
-import { capitalizeText, formatDuration, formatPushLength, formatQuantity } from "../format.js";
+import { capitalizeText, formatDuration, formatPushLength } from "../format.js";
 import { createEffectBadge } from "./coupling_list.js";
 import {
   createCard,
@@ -47,7 +48,7 @@ export function createBoundsTable(bounds) {
     bound.channel,
     bound.ruled_out_effect === null
       ? "none"
-      : `${formatQuantity(bound.ruled_out_effect, bound.unit)} or more`,
+      : `${formatSize(bound.ruled_out_effect, bound)} or more`,
     describeLagRange(bound),
     describeReleaseRange(bound),
     createResourceLinks(bound.resources),

@@ -80,8 +80,11 @@ function createEvidenceCard({ verdict, trace }) {
 
 function createMeasurements(verdict) {
   const { unit, coupled } = verdict;
+  const rows = [...verdict.effects, ...verdict.bounds];
+  const seconds = rows.find(({ channel }) => channel === verdict.channel)?.horizon_seconds;
   return createDefinitionList("details", [
     coupled && ["Fitted level at neutral", `${Number(verdict.baseline?.toPrecision(6))} ${unit}`],
+    Boolean(seconds) && ["Integrating channel", `Sizes in ${unit || "its unit"} are changes within ${seconds} s.`],
     !coupled && [
       `Effect on ${verdict.channel} ± standard error`,
       `${formatChange(verdict.effect)} ± ${formatQuantity(verdict.effect_error, unit)}`,

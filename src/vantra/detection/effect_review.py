@@ -1,0 +1,179 @@
+"""Check a confirmed pair's effects by step tests, where the model does not describe its response.
+
+Such a model extrapolates sizes that no push has reached, and attributes the end of one probe's response to
+the next probe. A step test needs no model, so it decides the sizes and the signs wherever it is precise.
+"""
+
+import math
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from vantra.detection.channel import VISIBLE_SCORE, ChannelState
+from vantra.detection.evidence import Neighbor
+from vantra.detection.ledger import Ledger, Suspect
+from vantra.detection.model.step_tests import (
+    StepSize,
+    compute_step_seconds,
+    count_step_attempts,
+    measure_step,
+)
+from vantra.protocol.verdicts import Effect
+
+MAX_PULSE_COUNT = 4  # Step tests of one probe. Two suffice if they agree.
+MAX_ATTEMPT_COUNT = 7  # Other pushes can leave one without its neutral time.
+MAX_EXPERIMENT_COUNT = 100  # Of the pair. A sender's limits may never allow a step test.
+MIN_SUPPORTING_SCORE = 1.0  # Of a step test that has the sign of a listed effect.
+MAX_RELATIVE_ERROR = 0.1  # Of a precise step test.
+MAX_RELATIVE_DIFFERENCE = 0.15  # Between such a test and an estimate that it confirms.
+
+
+def _list_reviewed_rows(channel: ChannelState, sender: int) -> list[int]:
+    """Return the sender's tests of full probes or with a response."""
+    rows = (channel.tests["sender"] == sender).nonzero()[0].tolist()
+    return [
+        row
+        for row, (probe, score) in zip(rows, channel.tests[["probe", "score"]][rows].tolist(), strict=True)
+        if score > VISIBLE_SCORE or channel.get_probe_factor(sender, probe) == 1
+    ]
+
+
+def _is_precise(channel: ChannelState, step: StepSize, largest_size: float) -> bool:
+    """Return whether `step` has measured its response, or has shown it to be far below the largest one."""
+    return step.error < MAX_RELATIVE_ERROR * max(abs(step.effect), largest_size / 2, channel.min_effect)
+
+
+def select_step_tests(ledger: Ledger) -> dict[int, Suspect]:
+    """Return, by confirmed sender, the test that needs a further step test most."""
+    selected = {}
+    for index, channel in enumerate(ledger.channels):
+        for sender in channel.model.neighbors:
+            pair = ledger.pairs[sender]
+            is_due = (
+                pair.is_confirmed and ledger.is_open[sender] and pair.experiment_count < MAX_EXPERIMENT_COUNT
+            )
+            if not (is_due and channel.is_misdescribed(sender)):
+                continue
+            keys = {x: (sender, int(channel.tests["probe"][x])) for x in _list_reviewed_rows(channel, sender)}
+            steps = {row: measure_step(channel, key) for row, key in keys.items()}
+            largest_size = max((abs(x.effect) for x in steps.values() if x), default=0.0)
+            attempts = [
+                (count_step_attempts(channel, keys[row]), row)
+                for row, x in steps.items()
+                if not (x and (x.pulse_count >= MAX_PULSE_COUNT or _is_precise(channel, x, largest_size)))
+            ]
+            if attempts and min(attempts)[0] < MAX_ATTEMPT_COUNT:
+                selected[sender] = Suspect(index, min(attempts)[1])
+    return selected
+
+
+def _predict_change(channel: ChannelState, sender: int, effect: Effect, seconds: float) -> float:
+    """Return the part of `effect` that a push of `seconds` reaches."""
+    model, probe = channel.build_signal_model(), effect.probe_index
+    if probe in model.neighbors[sender].raw_responses:
+        return effect.effect
+    lag = shape.rise if (shape := model.get_shape(sender, probe)) else model.get_lag(sender)
+    return effect.effect * -math.expm1(-max(seconds - lag.delay, 0.0) / (lag.time_constant or 1e-9))
+
+
+def _convert_to_rate(channel: ChannelState, effect: Effect, seconds: float) -> Effect:
+    """`effect` is the change after `seconds`."""
+    factor = channel.horizon_seconds / seconds
+    return replace(
+        effect,
+        effect=factor * effect.effect,
+        effect_error=factor * effect.effect_error,
+        lag_seconds=None,
+        horizon_seconds=channel.horizon_seconds,
+    )
+
+
+def _review_effect(
+    channel: ChannelState, sender: int, effect: Effect, step: StepSize | None, is_listed: bool
+) -> Effect | None:
+    """Return `effect` as far as `step` supports it, or the effect that `step` shows instead, if any."""
+    neighbor, probe = channel.model.neighbors[sender], effect.probe_index
+    is_level = not channel.model.counter.is_counter and channel.configuration.kind != "gauge"
+    is_unsettled = probe not in neighbor.raw_responses and channel.is_unsettled(sender, probe)
+    is_ramp = bool(step and step.rate and step.is_significant)
+    # An undeclared level that a significant step test shows to settle has met a limit, or leaks.
+    is_level &= channel.is_level or is_ramp or (is_unsettled and not (step and step.is_significant))
+    is_paired = probe in neighbor.raw_responses and neighbor.raw_responses[probe].is_paired
+    if is_listed and is_paired and step and not (step.is_significant or is_level):
+        # The trains have shown a latch's whole swing. A push causes that or nothing, depending on its state.
+        return replace(effect, effect=effect.effect / 2, effect_error=abs(effect.effect) / 4)
+    seconds = step.seconds if step else effect.longest_push_seconds or channel.horizon_seconds
+    expected = _predict_change(channel, sender, effect, seconds) * is_listed
+    error = effect.effect_error * abs(expected / effect.effect) if expected else 0.0
+    if step:
+        difference = abs(expected - step.effect)
+        is_precise = step.error < MAX_RELATIVE_ERROR * abs(step.effect)
+        is_refuted = difference > max(
+            MAX_RELATIVE_DIFFERENCE * abs(step.effect), 0.0 if is_precise else VISIBLE_SCORE * step.error
+        )
+        is_rejected = seconds < compute_step_seconds(channel)
+        if is_refuted or not expected or (is_precise and (is_level or is_unsettled or is_rejected)):
+            # A latch responds in only some pulses, so a listed effect needs less support than a new one.
+            min_score = (
+                MIN_SUPPORTING_SCORE if is_listed and effect.effect * step.effect > 0 else VISIBLE_SCORE
+            )
+            if abs(step.effect) <= max(min_score * step.error, channel.min_effect):
+                return None
+            effect = replace(
+                effect, effect=step.effect, effect_error=step.error, longest_push_seconds=seconds
+            )
+            effect = replace(effect, lag_seconds=min(effect.lag_seconds or 0.0, seconds))
+            if is_level and is_ramp and step.rate:  # A delay would lower the mean rate of the whole pulse.
+                effect = replace(effect, effect=step.rate * seconds, effect_error=2 * step.error)
+            return _convert_to_rate(channel, effect, seconds) if is_level else effect
+        if expected * step.effect < 0 and probe not in neighbor.raw_responses and neighbor.raw_responses:
+            return None  # Only the model shows it, which the sender's other probe has refuted.
+        # Two errors reach the part of the difference that the step test's own error does not explain.
+        min_error = math.sqrt(max(difference**2 - step.error**2, 0.0)) / 2
+        error, effect = (
+            max(error, min_error),
+            replace(effect, effect_error=max(effect.effect_error, min_error)),
+        )
+    if not is_listed:
+        return None
+    if is_level and expected:
+        effect = replace(effect, effect=expected, effect_error=error, longest_push_seconds=seconds)
+        return _convert_to_rate(channel, effect, seconds)
+    return effect
+
+
+def are_effects_different(old: Sequence[Effect], new: Sequence[Effect]) -> bool:
+    """Return whether they differ by more than their errors."""
+    return len(old) != len(new) or any(
+        (x.channel, x.probe_index, x.moment, x.horizon_seconds)
+        != (y.channel, y.probe_index, y.moment, y.horizon_seconds)
+        or abs(x.effect - y.effect) > max(MAX_RELATIVE_DIFFERENCE * abs(y.effect), y.effect_error)
+        for x, y in zip(old, new, strict=True)
+    )
+
+
+def review_effects(channel: ChannelState, sender: int, effects: list[Effect]) -> list[Effect]:
+    """Return the pair's `effects` after the channel's step tests. The confirmed one stays first."""
+    if not (channel.is_misdescribed(sender) or channel.model.neighbors.get(sender, Neighbor()).shapes):
+        return effects
+    effects, model = list(effects), channel.model
+    for row in _list_reviewed_rows(channel, sender):
+        probe = int(channel.tests["probe"][row])
+        key, step = (model.id, probe, "mean"), measure_step(channel, (sender, probe))
+        index = next((i for i, x in enumerate(effects) if (x.channel, x.probe_index, x.moment) == key), None)
+        if index is None:
+            empty = Effect(
+                model.id, probe, 0.0, 0.0, model.baseline, horizon_seconds=channel.counter_horizon_seconds
+            )
+            effects += filter(None, [_review_effect(channel, sender, empty, step, is_listed=False)])
+        elif effects[index].horizon_seconds and not model.counter.is_counter:
+            continue  # An earlier review has converted it, and its test has no newer estimate.
+        elif reviewed := _review_effect(channel, sender, effects[index], step, is_listed=True):
+            effects[index] = reviewed
+        elif index:
+            del effects[index]
+        else:  # A train has proven it, and only its size is in doubt.
+            effects[0] = replace(
+                effects[0], effect_error=max(effects[0].effect_error, abs(effects[0].effect) / 2)
+            )
+    return effects

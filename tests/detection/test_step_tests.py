@@ -1,0 +1,45 @@
+"""Step tests size the responses that the model misdescribes, and state those of a level as rates."""
+
+import pytest
+
+from tests.detection.physical_plants import Tank, TapChanger, build_sweep
+from tests.detection.response_plant import Response, ResponseSweep
+from vantra.detection import effect_review
+from vantra.detection.evidence import decode_evidence
+from vantra.protocol.verdicts import HOUR_SECONDS
+
+SEEDS = range(3)
+
+
+@pytest.mark.parametrize(("rate", "own_rate", "kind"), [(0.2, 0, None), (0.2, 0.3, None), (0.02, 0, "level")])
+def test_effects_on_a_tank_are_rates(rate, own_rate, kind):
+    for seed in SEEDS:
+        verdict = build_sweep(Tank(rate, own_rate), seed, kind=kind).run_rounds(40)["a", "b"]
+        assert {x.probe_index for x in verdict.effects} == {0, 1}, seed
+        for effect in verdict.effects:
+            expected = (1 if effect.probe_index else -1) * rate * HOUR_SECONDS
+            error = effect.effect_error * HOUR_SECONDS / effect.horizon_seconds
+            assert effect.rate_per_hour == pytest.approx(expected, rel=0.15, abs=3 * error), seed
+
+
+@pytest.mark.parametrize(("own_rate", "kind"), [(0, "level"), (1.0, None)])
+def test_clearance_on_a_declared_or_recognized_level_bounds_a_rate(own_rate, kind):
+    sweep = build_sweep(Tank(0, own_rate), 0, kind=kind)
+    verdict = sweep.run_rounds(40)["a", "b"]
+    [bound], [model] = verdict.bounds, decode_evidence(sweep.states["b"]).channels
+    assert not verdict.coupled and bound.lag_seconds >= bound.horizon_seconds == 150
+    assert model.own_lag.is_integrating == bool(own_rate)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_response_that_a_controller_rejects_has_the_sign_and_size_of_its_peak(seed):
+    verdict = build_sweep(TapChanger(), seed).run_rounds(40)["a", "b"]
+    effects = {x.probe_index: x.effect for x in verdict.effects if x.moment == "mean"}
+    assert effects == pytest.approx({0: -30, 1: 30}, rel=0.15)
+
+
+def test_ordinary_couplings_need_no_step_test(monkeypatch):
+    monkeypatch.setattr(effect_review, "measure_step", None)
+    responses = [Response("ab", 100), Response("cb", 4), Response("ac", 50, rise=8, fall=8)]
+    verdicts = ResponseSweep("abcd", responses, 0).run_to_deadline()
+    assert {pair for pair, verdict in verdicts.items() if verdict.coupled} == {"ab", "cb", "ac"}
