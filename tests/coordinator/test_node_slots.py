@@ -11,7 +11,7 @@ SECONDS = {"a": 1.0, "b": 1.0, "c": 1.0, "d": 2.0, "e": 4.0}
 
 
 def test_nodes_of_unequal_speed_finish_together():
-    slots, counts, event_loop = NodeSlots(list(SECONDS), 2), Counter(), VirtualEventLoop()
+    slots, counts, event_loop = NodeSlots(2), Counter(), VirtualEventLoop()
 
     async def send_request(nodes):
         async with slots.acquire_slot(nodes) as node:
@@ -32,3 +32,18 @@ def test_nodes_of_unequal_speed_finish_together():
 
     event_loop.run_main(send_requests())
     assert event_loop.now == pytest.approx(1980 / sum(2 / x for x in SECONDS.values()), rel=0.03)
+
+
+def test_lower_slot_count_applies_to_the_waiting_requests():
+    slots, event_loop = NodeSlots(4), VirtualEventLoop()
+
+    async def send_request():
+        async with slots.acquire_slot("a"):
+            slots.slot_count = 1 if event_loop.now > 0.5 else 4
+            await asyncio.sleep(1)
+
+    async def send_requests():
+        await asyncio.gather(*(send_request() for _ in range(12)))
+
+    event_loop.run_main(send_requests())
+    assert event_loop.now == pytest.approx(1 + 1 + 4)

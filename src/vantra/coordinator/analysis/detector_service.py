@@ -31,7 +31,9 @@ from vantra.store.receivers import EncodedReceiver, ReceiverRepository
 # Reads wait while that is replicated.
 REQUEST_SIZE = AnalysisProcess.batch_size
 # One request is loaded while a second is analysed and a third is saved.
-SLOTS_PER_NODE = 3 * REQUEST_SIZE
+MAX_REQUESTS_PER_NODE = 3
+# To all nodes, but at least one to each. Otherwise a node's queue would grow with the cluster, and time out.
+MAX_REQUEST_COUNT = 24
 MAX_CONCURRENT_JOBS = 3 * BATCH_SIZE  # Of all nodes, on this worker. Each has its evidence in memory.
 
 
@@ -76,7 +78,9 @@ class DetectorService:
         self._thread_lock = asyncio.Lock()
         self._job_limit = asyncio.Semaphore(MAX_CONCURRENT_JOBS)
         # Each request takes the next free connection, so a node's workers get as much as they complete.
-        self._slots = NodeSlots(peers.node_names, SLOTS_PER_NODE)
+        self._slots = NodeSlots(REQUEST_SIZE)
+        self._resize_slots()
+        peers.add_listener(self._resize_slots)
         self._unsent_requests: dict[
             str, tuple[list[DetectorJob], asyncio.Future[list[DetectorResult | None]]]
         ] = {}
@@ -110,6 +114,10 @@ class DetectorService:
                 if peers.is_available(node) and (result := await self._send_job(node, job)):
                     return result
             ranking.remove(node)
+
+    def _resize_slots(self) -> None:
+        request_count = min(MAX_REQUEST_COUNT // len(self._peers.node_names), MAX_REQUESTS_PER_NODE)
+        self._slots.slot_count = REQUEST_SIZE * max(request_count, 1)
 
     async def _send_job(self, node: str, job: DetectorJob) -> DetectorResult | None:
         """The jobs of one turn of the event loop share a request. Its answer frees their slots together."""
