@@ -39,11 +39,13 @@ def test_lower_slot_count_applies_to_the_waiting_requests():
 
     async def send_request():
         async with slots.acquire_slot("a"):
-            slots.slot_count = 1 if event_loop.now > 0.5 else 4
             await asyncio.sleep(1)
 
     async def send_requests():
-        await asyncio.gather(*(send_request() for _ in range(12)))
+        requests = asyncio.gather(*(send_request() for _ in range(12)))
+        await asyncio.sleep(0.5)
+        slots.slot_count = 2
+        await requests
 
     event_loop.run_main(send_requests())
-    assert event_loop.now == pytest.approx(1 + 1 + 4)
+    assert event_loop.now == pytest.approx(1 + 8 / 2)

@@ -235,6 +235,7 @@ class Coordinator:
             analysis_processes,
             detector,
         )
+        self._analyzer = Analyzer(store, self.fleets, detectors, self.statistics, timing)
         self._observations = ObservationRouter(
             store,
             self.rounds,
@@ -247,7 +248,7 @@ class Coordinator:
             self.statistics,
             timing,
             self._replicas,
-            Analyzer(store, self.fleets, detectors, self.statistics, timing),
+            self._analyzer,
         )
         self._maintenance = Maintenance(store, plans, self.leases, self.quarantines, service_clock)
         self._rng = rng
@@ -339,10 +340,10 @@ class Coordinator:
         try:
             async with asyncio.TaskGroup() as group:
                 group.create_task(self.election.run(self._lead_cluster))
+                group.create_task(self.snapshots.heads.run(self._analyzer.has_backlog))
                 for service in (
                     self.fleets,
                     self.rounds,
-                    self.snapshots.heads,
                     self.presence,
                     self.stops,
                     self.quarantines,
