@@ -30,7 +30,6 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 | --- | --- |
 | [costly_carried_pairs_finish_last](bugs/sweeps/costly_carried_pairs_finish_last.md) | A sweep decides cheap pairs before the costly ones that it continues |
 | [delayed_first_timeouts_cleared](bugs/detection/delayed_first_timeouts_cleared.md) | Timeouts that appear long after a push are cleared on a channel that has shown none |
-| [hung_source_drops_all_channels](bugs/sidecar/hung_source_drops_all_channels.md) | A source that hangs makes all of a sidecar's channels missing |
 | [K1](bugs/agent/K1.md) | On overloaded cores, failover, guardrails and stops exceed their time limits |
 | [K2](bugs/api/K2.md) | Many agents on one paused node need over 5 s for new sessions |
 | [K5](bugs/agent/K5.md) | A second writer at an edge went unnoticed |
@@ -43,12 +42,9 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 | [N5](bugs/detection/N5.md) | Slow, noisy channels and crowded fleets leave pairs open after a week |
 | [N6](bugs/detection/N6.md) | Pairs end as `held_fraction` or `unknown_lag` |
 | [N7](bugs/detection/N7.md) | Some kinds of sensor leave pairs without a verdict |
-| [rejected_step_causes_jump](bugs/agent/rejected_step_causes_jump.md) | With a scraped read-back, a rejected step of a ramp back is followed by a direct write |
 | [release_beyond_washout_cleared](bugs/detection/release_beyond_washout_cleared.md) | A response that outlasts a washout, and that the sender's trials keep on, is cleared |
 | [removed_host_serves_external_etcd](bugs/cluster/removed_host_serves_external_etcd.md) | With an existing etcd, a replaced host served under its successor's name |
 | [replaced_key_is_accepted_again](bugs/cluster/replaced_key_is_accepted_again.md) | A replaced signing key is accepted again on a node with current data |
-| [replacement_waits_a_dwell_time_past_the_cap](bugs/agent/replacement_waits_a_dwell_time_past_the_cap.md) | A replacement without its state waits for a dwell time, although the cap has passed |
-| [restarted_agent_fights_controller](bugs/agent/restarted_agent_fights_controller.md) | After a restart in an outage of the actuator, a ramp back still fights the resumed controller |
 | [scraped_readback_delays_resume_after_stop](bugs/agent/scraped_readback_delays_resume_after_stop.md) | With a scraped read-back, trials resumed late after a stop |
 | [small_gain_change_restarts_removed_alert](bugs/map/small_gain_change_restarts_removed_alert.md) | A small rise of the gain outdated a safe limit and restarted its alert |
 | [small_late_release_cleared](bugs/detection/small_late_release_cleared.md) | A late release below 10 noise units was cleared with a bound below its size |

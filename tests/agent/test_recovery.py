@@ -251,15 +251,16 @@ async def test_replacement_that_has_not_run_a_trial_prolongs_no_foreign_hold_by_
     assert harness.plant.list_values() == [NEUTRAL] and not harness.agent.is_held
 
 
-@pytest.mark.xfail(strict=True, reason="replacement_waits_a_dwell_time_past_the_cap")
+@pytest.mark.parametrize(("seconds_to_cap", "write_delay"), [(0, 0), (40, 25), (900, 60)])
 @use_virtual_time
-async def test_replacement_without_state_resumes_within_two_trials_after_the_cap():
+async def test_replacement_without_state_resumes_by_the_cap(seconds_to_cap, write_delay):
     harness = Harness(replace(LOOP, min_dwell_seconds=60))
-    await sleep_until(5000)  # The hold of its predecessor has reached the cap.
+    await sleep_until(5000)
     await harness.start_agent()
-    harness.service.send_message(FOREIGN_REVOCATION)
-    await asyncio.sleep(30)
+    harness.service.send_message(replace(FOREIGN_REVOCATION, seconds_to_cap=seconds_to_cap))
+    await asyncio.sleep(write_delay + 1)
     assert not harness.agent.is_held
+    assert harness.plant.writes[1:] == [(pytest.approx(5000 + write_delay, abs=0.1), NEUTRAL, None)]
 
 
 @use_virtual_time

@@ -95,3 +95,6 @@ The [journal's index](../../README.md#open) lists the open ones.
 | [watchdog_ramps_from_stale_sample](watchdog_ramps_from_stale_sample.md) | The watchdog ramped from a sample that predated the agent's last steps |
 | [watchdog_restore_exceeds_cap](watchdog_restore_exceeds_cap.md) | Under a slew limit, the watchdog's restore ended a whole ramp after the cap |
 | [watchdog_writes_in_undisturbed_trials](watchdog_writes_in_undisturbed_trials.md) | During an outage of the read-back, the watchdog wrote in trials that were not disturbed |
+| [restarted_agent_fights_controller](restarted_agent_fights_controller.md) | After a restart in an outage of the actuator, a ramp back still fights the resumed controller |
+| [rejected_step_causes_jump](rejected_step_causes_jump.md) | With a scraped read-back, a rejected step of a ramp back is followed by a direct write |
+| [replacement_waits_a_dwell_time_past_the_cap](replacement_waits_a_dwell_time_past_the_cap.md) | A replacement without its state waits for a dwell time, although the cap has passed |

@@ -1,6 +1,6 @@
 # With a scraped read-back, a rejected step of a ramp back is followed by a direct write
 
-Status: open
+Status: fixed.
 
 **Found by** an independent test of the agent on real processes: one write moved the setpoint by 18 steps.
 
@@ -10,4 +10,7 @@ Status: open
 Without that condition, a ramp would undo a watchdog's write toward the push. Waiting for a sample of the step passes the test, but each rejection then costs a scrape,
 and `test_rejected_steps_do_not_make_the_ramp_wait_for_further_samples` fails because the loop stays away from its target. The direct write goes toward the safe value, so it stays.
 
-**Test.** `test_ramp_back_keeps_the_slew_limit_after_a_rejected_step` in `tests/agent/test_unrecorded_writes.py`, expected to fail.
+**Fix.** A rejected write had no effect, so the ramp keeps its last step for as long as a sample of it may take. The write journal tells whether a watchdog has really written since, instead of whether it could have.
+Behind a fence, and after a failure of unknown effect, the position is still unknown, and the write is direct.
+
+**Test.** `test_ramp_back_keeps_the_slew_limit_after_a_rejected_step` in `tests/agent/test_unrecorded_writes.py`.

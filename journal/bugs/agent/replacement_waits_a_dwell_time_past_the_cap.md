@@ -1,6 +1,6 @@
 # A replacement without its state waits for a dwell time, although the cap has passed
 
-Status: open.
+Status: fixed.
 
 **Found by** fault schedule 4100438, the only failure among 617 from seed 4100000 at 64285497. A loop without a watchdog died in a hold, and lost its state directory.
 Its replacement started after the cap. It resumed after its `min_dwell_seconds` of 60, where the checker allows two trials.
@@ -13,4 +13,6 @@ and counts the dwell time from its own start.
 The service cannot supply that time either, because a disconnected process can still write. So one of the two limits must give way, and the owner's limit protects equipment.
 The delay is at most one dwell time.
 
-**Test.** `test_replacement_without_state_resumes_within_two_trials_after_the_cap` in `tests/agent/test_recovery.py` is expected to fail.
+**Fix.** The time of the last write is not needed, because the cap already overrides the dwell time for every other hold. The service knows when the hold began, and sends the time until its cap with the revocation.
+
+**Test.** `test_replacement_without_state_resumes_by_the_cap` in `tests/agent/test_recovery.py`.

@@ -1,6 +1,6 @@
 # After a restart in an outage of the actuator, a ramp back still fights the resumed controller
 
-Status: open.
+Status: fixed.
 
 **Found by** an independent test of [the fix for a running agent](agent_fights_resumed_controller.md), in virtual time. With a controller that keeps one value, 12 of 80 runs never released
 their lease, against 31 before that fix. Those inspected followed a restart or a close.
@@ -13,4 +13,7 @@ It could also end a ramp part of the way from the push, so it was not kept.
 
 **Lead.** With scrapes over 20 trials apart and such a controller, a few simulated runs did not release their lease either.
 
-**Test.** `test_restarted_agent_yields_to_a_controller_after_an_outage` in `tests/agent/test_resumed_writers.py` is expected to fail.
+**Fix.** There were two causes. The marker now drops the inherited hold once the controller has resumed. And a predecessor's write without `max_apply_seconds` is never resolved, which had excused every
+reversal; it now excuses one. The earlier attempt had seemed to fail because the test's replacement lacked that option, and so could never prove neutral.
+
+**Test.** `test_restarted_agent_yields_to_a_controller_after_an_outage` in `tests/agent/test_resumed_writers.py`, after a restart and after a close.

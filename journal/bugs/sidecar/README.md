@@ -19,3 +19,4 @@ The [journal's index](../../README.md#open) lists the open ones.
 | [sidecar_sends_unfilled_placeholder](sidecar_sends_unfilled_placeholder.md) | The sidecar sent a literal placeholder to the actuator |
 | [sidecar_target_timeout_is_capped](sidecar_target_timeout_is_capped.md) | An HTTP target's `timeout_seconds` was capped at 300 |
 | [sidecar_trial_returns_hold_sample](sidecar_trial_returns_hold_sample.md) | An undisturbed sidecar trial returned a sample of the hold |
+| [hung_source_drops_all_channels](hung_source_drops_all_channels.md) | A source that hangs makes all of a sidecar's channels missing |

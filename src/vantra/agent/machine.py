@@ -430,7 +430,7 @@ class AgentMachine:
             if key not in self._foreign_revocations:
                 self._foreign_revocations.add(key)
                 self.end_current_hold(VoidReason.AGENT_RESTARTED)
-                self.recovery.adopt_foreign_push(revocation.token)
+                self.recovery.adopt_foreign_push(revocation.token, revocation.seconds_to_cap)
             # The holder never had this agent's lock, so only a fence stops it from writing again.
             if not self.context.configuration.loop.fenced_actuator:
                 self._unprovable_at, self._unprovable_epoch = self.context.now, self._epoch

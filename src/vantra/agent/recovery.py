@@ -114,7 +114,7 @@ class Recovery:
             self._restore_time = self._actuator.position.changed_at + marker.loop.min_dwell_seconds
             self._targets.append(restore_values)
 
-    def adopt_foreign_push(self, token: int) -> None:
+    def adopt_foreign_push(self, token: int, seconds_to_cap: float | None = None) -> None:
         """Plan the write that ends a push which the service reports and the marker does not."""
         context = self._context
         if context.configuration.loop.parameters:
@@ -126,8 +126,12 @@ class Recovery:
                 configuration = context.configuration
                 self._cap_time = context.now + configuration.max_hold_seconds - configuration.trial_seconds
                 if self._tuner.trial_started_at == -math.inf:
-                    # The other process's hold may be at its cap. The dwell time counts from this one's start.
-                    self._cap_time, self._actuator.position.changed_at = context.now, self.process_started_at
+                    # The dwell time counts from this process's start, but ends by the other's cap.
+                    changed_at = self.process_started_at
+                    if seconds_to_cap is not None:
+                        exit_seconds = configuration.trial_seconds + configuration.transition_seconds
+                        changed_at = min(changed_at, context.now + seconds_to_cap - exit_seconds)
+                    self._cap_time, self._actuator.position.changed_at = context.now, changed_at
 
     def advance(self, has_emergency_stop: bool) -> None:
         """Call only while the loop is configured and no hold controls the actuator."""

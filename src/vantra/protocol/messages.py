@@ -281,6 +281,8 @@ class RevokeLease(Message, frozen=True):
     token: int
     incarnation: str
     reason: VoidReason
+    # For a replacement that has no marker: the time until the holder's hold may reach its cap.
+    seconds_to_cap: float | None = None
 
 
 class ProveNeutral(Message, frozen=True):

@@ -27,6 +27,7 @@ from vantra.coordinator.statistics import LEASE_GRANT, Statistics
 from vantra.coordinator.tasks import Observable
 from vantra.coordinator.timing import CoordinatorTiming
 from vantra.leasing import rules
+from vantra.planning.sweeps.ledger import compute_takeover_seconds
 from vantra.protocol.messages import (
     AcquireLease,
     LeaseClosed,
@@ -319,10 +320,23 @@ class Leases(Observable[[str]]):
             ProveNeutral(lease.token)
             if is_restore_lease(lease)
             else RevokeLease(
-                lease.experiment_id, lease.token, lease.incarnation, self._find_urgent_reason(lease) or reason
+                lease.experiment_id,
+                lease.token,
+                lease.incarnation,
+                self._find_urgent_reason(lease) or reason,
+                self._compute_seconds_to_cap(lease) if incarnation not in (None, lease.incarnation) else None,
             )
             for lease, reason in reasons
         ]
+
+    def _compute_seconds_to_cap(self, lease: Lease) -> float:
+        """A finished round no longer tells when the hold began, so its cap may have passed."""
+        index = self._plans.get_round(parse_round_id(lease.experiment_id))
+        if index is None or (hold := index.holds.get(lease.sender)) is None:
+            return 0.0
+        loop, settings = index.topology.loops[lease.sender], index.topology.settings
+        start = hold.start - compute_takeover_seconds(loop, settings)
+        return max(start + loop.get_max_hold_seconds(settings) - self._clock.get_time(), 0.0)
 
     def _revoke_if_unsafe(self, sender: str) -> None:
         local = self._local_leases.get(sender)
