@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from tests.detection.sweeps import MODEL, ChangingSweep, build_coupling, build_scenario
 from vantra.fleet.model import Settings
 from vantra.fleet.topology import Topology
-from vantra.planning.rounds.request import LoopConstraint
+from vantra.planning.rounds.request import LoopConstraint, RoundRequest
 from vantra.planning.sweeps.ledger import RoundUsage, SweepLedger
 from vantra.planning.sweeps.reservations import build_reservation
 from vantra.planning.sweeps.rules import FleetStatus, SweepRules
@@ -47,6 +47,23 @@ def test_all_hold_if_a_response_hardly_shows_within_half_a_trial():
 
 def test_no_loop_aligns_under_a_held_limit():
     assert not plan_first_train(settings=Settings(max_held_fraction=0.9))[1].aligned_loops
+
+
+def test_no_loop_aligns_while_faults_void_many_experiments():
+    sweep = plan_first_train()[0]
+    constraints = dict.fromkeys(LOOP_IDS, LoopConstraint(can_align=True))
+    request = RoundRequest(
+        round_id=99,
+        sweep_id=1,
+        earliest_start=0.0,
+        demands={"b": sweep._demands["b"]},
+        constraints=constraints,
+    )
+    plans = [sweep._planner.plan_round(replace(request, void_fraction=x)) for x in (0.02, 0.1)]
+    assert [[bool(x.aligned_loops) for x in plan.experiments if x.train] for plan in plans] == [
+        [True],
+        [False],
+    ]
 
 
 def test_waits_spend_the_hold_budget_and_need_no_rest():
