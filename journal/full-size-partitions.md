@@ -38,7 +38,7 @@ The times at which half and 90% of the nodes had finished were not measured, bec
 - **Only the leader opened the receivers.** The other workers stopped at the first fleet change. They now share the opening and the reconciliation.
 - **Analyses waited for the reconciliation inside their requests**, timed out, and marked healthy nodes as failed. They now wait before.
 - **Plans are still discarded.** Each partition changes about every 7 s, and the leader's process, which was 91% busy, takes about as long for one plan. The gaps in the round ids suggest
-  that most plans were outdated at their save; that was not traced. A finished plan should drop its changed loops instead. Owners on other nodes would also shorten the planning.
+  that most plans were outdated at their save; that guess was wrong. [Returning loops restarted the step](partition-owners.md#why-plans-were-discarded).
 - **The frozen fleet is limited by the analyses**, as before. Spreading the rounds keeps the detector busy all the time, but it still has a quarter of the cores.
-- The leader changed twice in 7 minutes without a fault, and the next plan came about 60 s later. That was not traced either.
+- The leader changed twice in 7 minutes without a fault, and the next plan came about 60 s later. [Planning threads](partition-owners.md#why-the-leader-changed) are the likely cause.
 - Agents that were started before the fleet was applied made every node unreachable for operators. [That is fixed](guardrail-storms.md), but was not repeated at this size.

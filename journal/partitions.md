@@ -104,7 +104,7 @@ With 10 s for each computation and between changes, a simulation had its first r
 - It recorded a loop that had left since its version as absent. That counted as a return, which restarts the driver's step and discards all plans in progress.
 - Each step reset the start times, so only the first partition started.
 
-The large run has not been repeated. A real return still restarts the step.
+A real return still restarted the step; see [owners](partition-owners.md).
 
 ## Spreading the rounds
 
@@ -116,19 +116,8 @@ A guardrail between two rounds kept the reaction time of the later assignment, a
 
 ## What remains for 500,000 loops
 
-Planning is not the next limit. A hundred partitions need about 300 CPU-seconds in a cycle of 2,700, and the kernels release the interpreter lock. The leader's memory and its work for each fleet change are:
-it mirrors all demands, keeps every planner, and groups all loops again for each fleet version, at about 3 microseconds a loop. None of the following is built.
-
-**Owners on any node.**
-
-1. The leader writes `owner/PARTITION` with a planner process, chosen by rendezvous hashing among the live ones. Every write of a runner compares that key's revision in place of the leader's fence.
-2. A save stays safe as it is; `test_store_refuses_the_overlapping_round_of_a_second_planner` shows two planners on one store. On a failed compare of the counter, an owner must reload it and check again instead of restarting its step.
-   Round ids must come from the counter, and `reserve_rounds` must release the rounds that the feed reports as finished.
-3. Claims, priorities, tickets and start times are in the leader's memory. They affect only liveness, so they can stay there behind two requests, and be lost at a failover.
-4. Before it plans, an owner must read the ledger entries of its neighbours' rounds, and their totals for the lag policies. Progress becomes a record for each partition, which the leader sums,
-   and the sweep's pool of false alarms must be divided among the owners.
-5. The hard part is a fleet change. The leader's `write_lock`, its pending restrictions and the receivers' `fleet_lock` exclude the runners in memory. Each must become a compare.
-6. The leader finishes the rounds of an owner that has stalled, so that a reservation still ends with its round.
+Planning is not the next limit. A hundred partitions need about 300 CPU-seconds in a cycle of 2,700. The leader's memory and its work for each fleet change were,
+so [owners](partition-owners.md) now plan the partitions.
 
 **Workers that load only their partitions.** A worker needs `Partition.topology` for its sessions, and the rounds that reserve any of its resources. So the round's header needs the numbers of the partitions that it touches,
 and the fleet a stored snapshot for each partition. An agent is redirected to one of several workers of its partition. A grant must wait until the worker knows the presence of every guardrail on the sender's

@@ -44,9 +44,13 @@ In the last run, 17 planted couplings of at least `min_effect` were cleared. Six
 other had 2.2 noise units. So `--changes` does not check the miss rate.
 
 Seed 1068 reported a short rest. A fenced actuator had rejected a write, so its agent ramped back without the token, and the plant
-recorded those 21 s as tuning between two holds. The agent's steps were within its limits. The check has no exemption for this.
+recorded those 21 s as tuning between two holds. The agent's steps were within its limits. The check now counts such a ramp as part of its push, if it follows a rejected write and only approaches neutral.
 Seed 4015 found a defect: just after a removal, an export showed an outdated clearance of the removed sender as current (fixed in e9d55601).
-In seed 4138 an emergency stop stayed in force. The simulated operator had repeated its creation and release while the store lost messages, and the cause was not traced.
+In seed 4138 an emergency stop stayed in force. The simulated operator was at fault. Its release had committed without an answer, and it then repeated both the creation and the release.
+A node that could not read the store acknowledged that creation, and an acknowledged request that follows a release rightly stays in force. The next attempt got
+the conflict of a cleared id, which the operator took for success. It now creates the stop until the store has it, and then repeats only the release.
+
+The check of a scoped stop skipped every loop that moved during the stop. It now applies to each interval in which the loop is on a stopped resource.
 
 ## On a real cluster
 

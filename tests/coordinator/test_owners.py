@@ -3,15 +3,18 @@
 import asyncio
 import itertools
 import random
+from collections import Counter
 
 import pytest
 
 from tests.coordinator.sweep_harness import DAY, HOUR
 from tests.coordinator.test_partitions import RING, STAR, build_bridge, build_chain, build_scenario, run_sweep
+from tests.planning.test_partitions import build_halls, build_topology, cut_fleet, list_sizes
 from tests.simulation.schedules import list_failed_checks
 from vantra.coordinator.sweeps import owner
 from vantra.coordinator.sweeps.round_writer import RoundWriter
-from vantra.planning.sweeps.ownership import distribute_partitions
+from vantra.planning.sweeps.ownership import bundle_components, distribute_partitions
+from vantra.planning.sweeps.partitions import find_partition_number
 from vantra.simulation.faults.round_overlaps import RoundOverlaps
 from vantra.simulation.faults.schedule import PLAN_TRIGGER, Fault, Kind, Target
 from vantra.simulation.timeline import Timeline
@@ -78,6 +81,25 @@ def test_partitions_are_balanced_and_move_only_as_needed():
     assert distribute_partitions(range(7), "bc", shares) == {"b": (-1, 0, 1, 3, 4), "c": (2, 5, 6)}
     assert distribute_partitions(range(7), "abcd", shares) == shares | {"a": (-1, 0, 1), "d": (2,)}
     assert distribute_partitions((), "ab", {"b": (-1,)}) == {"b": (-1,)}
+
+
+@pytest.mark.parametrize(
+    ("loops", "expected_count"),
+    [
+        (build_halls(8, is_connected=False), 4),
+        (build_halls(2, is_connected=False), 1),
+        ([*build_halls(4), *build_halls(5, first_hall=10)[1:]], 4),
+    ],
+    ids=["many sites", "small", "two sites that are cut"],
+)
+def test_disconnected_sites_get_numbers_for_several_owners(loops, expected_count):
+    topology = build_topology(loops)
+    cut = cut_fleet(topology, 200)
+    assignment = bundle_components(topology, cut, 200)
+    sizes = sorted(Counter(find_partition_number(x, assignment) for x in loops).values())
+    assert len(sizes) == expected_count and 150 <= sizes[0] <= sizes[-1] < 300
+    assert list_sizes(topology, assignment) == list_sizes(topology, cut)
+    assert bundle_components(topology, cut_fleet(topology, 200, assignment), 200) == assignment
 
 
 @pytest.mark.parametrize("loops", [RING, STAR, MESH], ids=["ring", "three partitions meet", "dual feeds"])

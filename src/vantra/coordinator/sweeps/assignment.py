@@ -13,6 +13,7 @@ from vantra.planning.sweeps.graph_cut import (
     MAX_SIZE_RATIO,
     assign_resources,
 )
+from vantra.planning.sweeps.ownership import bundle_components
 from vantra.planning.sweeps.partitions import Partition
 from vantra.protocol.sweeps import Sweep, SweepPolicy
 from vantra.store.partitions import CutOptions, PartitionRecord, load_partitions, save_partitions
@@ -37,6 +38,11 @@ def _build_options(topology: Topology, policy: SweepPolicy) -> CutOptions:
     )
 
 
+def _cut_fleet(topology: Topology, previous: Mapping[str, int], options: CutOptions) -> dict[str, int]:
+    assignment = assign_resources(topology, previous, options.loop_count, options.max_cut_fraction)
+    return bundle_components(topology, assignment, options.loop_count)
+
+
 class AssignmentCache:
     def __init__(self, cluster: ClusterState) -> None:
         self._cluster = cluster
@@ -45,7 +51,7 @@ class AssignmentCache:
     async def load_assignment(
         self, context: SweepContext, topology: Topology, sweep: Sweep
     ) -> dict[str, int]:
-        """Return the partition number of each resource, or nothing if the fleet is not cut.
+        """Return the partition number of each resource, or nothing if the fleet is small or stays whole.
 
         Only the start of a full sweep or new `CutOptions` change it, so joining and leaving loops do not.
         A diagnosis is not cut, because it plans by sender.
@@ -58,9 +64,7 @@ class AssignmentCache:
             record = None
         if not record or (sweep.kind == "full" and record.sweep_id != sweep.id):
             previous = record.assignment if record else {}
-            assignment = await self._cluster.run_blocking(
-                assign_resources, topology, previous, options.loop_count, options.max_cut_fraction
-            )
+            assignment = await self._cluster.run_blocking(_cut_fleet, topology, previous, options)
             record = PartitionRecord(options, sweep.id, assignment)
             require_commit(await save_partitions(store, record, context.compares))
             logger.info(

@@ -1,8 +1,37 @@
 """Divides the partitions of a large fleet among the processes that may plan."""
 
+from collections import defaultdict
 from collections.abc import Collection, Mapping
 
-from vantra.planning.sweeps.partitions import UNASSIGNED
+from vantra.fleet.topology import Topology
+from vantra.planning.sweeps.graph_cut import MAX_SIZE_RATIO
+from vantra.planning.sweeps.partitions import UNASSIGNED, group_receivers
+
+
+def bundle_components(topology: Topology, assignment: dict[str, int], loop_count: int) -> dict[str, int]:
+    """Return `assignment` with further numbers where one has many disconnected partitions.
+
+    They need no cut, but a number has one owner. Each new number gets about `loop_count` loops.
+    """
+    groups: dict[int, list[frozenset[str]]] = defaultdict(list)  # By number.
+    for partition_id, receivers in sorted(group_receivers(topology, assignment).items()):
+        groups[assignment.get(partition_id, UNASSIGNED)].append(receivers)
+    result, last_number = dict(assignment), max(assignment.values(), default=UNASSIGNED)
+    for number, partitions in sorted(groups.items()):
+        if len(partitions) == 1 or sum(map(len, partitions)) < MAX_SIZE_RATIO * loop_count:
+            continue
+        # The first bundle keeps the number, if it has one.
+        new_number, size = number, loop_count if number == UNASSIGNED else 0
+        for receivers in partitions:
+            if size >= loop_count or (size and size + len(receivers) >= MAX_SIZE_RATIO * loop_count):
+                new_number = last_number = last_number + 1
+                size = 0
+            size += len(receivers)
+            resources = {resource for x in receivers for resource in topology.loops[x].resources}
+            result.update(
+                (x, new_number) for x in sorted(resources) if assignment.get(x, UNASSIGNED) == number
+            )
+    return result
 
 
 def distribute_partitions(
