@@ -98,7 +98,8 @@ def test_disconnected_sites_get_numbers_for_several_owners(loops, expected_count
     assignment = bundle_components(topology, cut, 200)
     sizes = sorted(Counter(find_partition_number(x, assignment) for x in loops).values())
     assert len(sizes) == expected_count and 150 <= sizes[0] <= sizes[-1] < 300
-    assert list_sizes(topology, assignment) == list_sizes(topology, cut)
+    # A loop with one resource on each side of a cut may change sides.
+    assert list_sizes(topology, assignment) == pytest.approx(list_sizes(topology, cut), abs=1)
     assert bundle_components(topology, cut_fleet(topology, 200, assignment), 200) == assignment
 
 
