@@ -4,25 +4,29 @@ It only ever prevents a clearance, so it cannot raise the false-alarm rate.
 """
 
 import math
+from collections import defaultdict
 from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from vantra.detection.arrays import compute_midpoint
+from vantra.detection.arrays import BoolArray, compute_midpoint
 from vantra.detection.channel import ChannelState
 from vantra.detection.evidence import Table
 from vantra.detection.model import events, kalman
+from vantra.detection.model.competition import MAX_SPIKE_READINGS
 from vantra.detection.model.events import Events
 from vantra.detection.model.regression import SegmentFit
-from vantra.detection.model.responses import MAX_LONG_DELAY_TRIALS
+from vantra.detection.model.responses import MAX_EXCESS_DELAY_TRIALS, MAX_LONG_DELAY_TRIALS
 from vantra.detection.readings.exact_values import build_rate_scorer, measure_rate_changes
 from vantra.experiment.lag import FloatArray
 
 # In standard deviations of a change. Normal noise reaches it once in 150,000 readings, and a step of 10
 # noise units 199 times of 200.
 EVENT_SCORE = 4.5
+# In standard deviations. A larger spike may be an outlier of 10 noise units that a push makes frequent.
+MAX_TAIL_SCORE = 9.0
 MIN_EXTREME_SCORE = 100.0  # In standard deviations. Heavy-tailed noise seldom reaches it.
 
 
@@ -69,6 +73,40 @@ def list_events(channel: ChannelState, fits: Sequence[SegmentFit]) -> list[Event
         )
         for x in fits
     ]
+
+
+def _weigh_events(channel: ChannelState, fit: SegmentFit, is_event: BoolArray) -> FloatArray:
+    """Return a weight by reading: 1/2 for both changes of a small, single spike, and infinity for others."""
+    squares = (fit.extras[kalman.SPIKES] - fit.design.added_variances) * fit.design.scale**2
+    is_disturbed = (squares > 0) | (fit.extras[kalman.SHIFTS] > 0)
+    is_small = (squares > 0) & (squares < (MAX_TAIL_SCORE * channel.quiet_scale) ** 2)
+    is_small &= np.convolve(is_disturbed, np.ones(3), "same") == 1
+    return np.where(is_event, np.where(is_small | np.append(False, is_small[:-1]), 1 / 2, np.inf), 0.0)
+
+
+def _list_nearby_tests(
+    channel: ChannelState, fits: Sequence[SegmentFit], history: Sequence[Events]
+) -> set[tuple[int, int]]:
+    """Return each sender and probe with more near its pulses than one small spike.
+
+    Heavy-tailed noise has such spikes, and one is no response to a pulse that is longer than a spike.
+    """
+    lag, period_seconds, totals = (
+        channel.own_lag,
+        channel.period_seconds,
+        defaultdict[tuple[int, int], float](float),
+    )
+    reach = lag.time_constant + (MAX_EXCESS_DELAY_TRIALS + 3) * period_seconds
+    for fit, (_, times, is_event) in zip(fits, history, strict=True):
+        if not is_event.any():
+            continue
+        weights, looks = _weigh_events(channel, fit, is_event)[is_event].tolist(), fit.design.looks.tolist()
+        for time, weight in zip((times[is_event] - lag.delay).tolist(), weights, strict=True):
+            for look, start, end, _ in fit.design.pulses.tolist():
+                if start < time < end + reach:
+                    is_short = end - start < (MAX_SPIKE_READINGS + 1 / 2) * period_seconds
+                    totals[looks[int(look)][:2]] += math.inf if is_short else weight
+    return {key for key, total in totals.items() if total > 1}
 
 
 def _score_with_responses(
@@ -128,7 +166,7 @@ def measure_coincidences(channel: ChannelState, fits: Sequence[SegmentFit], test
     positions = {key: index for index, key in enumerate(tests[["sender", "probe"]].tolist())}
     (scores, residual_scores), is_rate_open = np.zeros((2, len(tests))), np.zeros(len(tests), bool)
     changes = list_events(channel, fits)
-    keys = events.list_nearby_tests(changes, lag, period_seconds)
+    keys = _list_nearby_tests(channel, fits, changes)
     for sender, probe in keys & positions.keys():
         residual_scores[positions[sender, probe]] = events.score_coincidence(
             changes, sender, probe, lag, period_seconds

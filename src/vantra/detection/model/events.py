@@ -117,15 +117,3 @@ def score_coincidence(
             rises = (is_event[x : x + length] for x in times.searchsorted(edges[:, 0]).tolist())
             intermittent_score += sum(background.score_window(x, READING_PROBABILITY) for x in rises)
     return max(pulse_score, intermittent_score, float(edge_scores.max()))
-
-
-def list_nearby_tests(history: Iterable[Events], lag: Lag, period_seconds: float) -> set[tuple[int, int]]:
-    """Return each sender and probe that `score_coincidence` may give a positive score."""
-    keys, reach = set(), lag.time_constant + (MAX_EXCESS_DELAY_TRIALS + 3) * period_seconds
-    for segment, times, is_event in history:
-        pulses, elapsed = np.frombuffer(segment.pulses, PULSE_DTYPE), times[is_event, None] - lag.delay
-        is_near = ((elapsed > pulses["start"]) & (elapsed < pulses["end"] + reach)).any(axis=0)
-        keys.update(
-            np.frombuffer(segment.looks, LOOK_DTYPE)[["sender", "probe"]][pulses["look"][is_near]].tolist()
-        )
-    return keys

@@ -25,6 +25,7 @@ from vantra.experiment.lag import FloatArray
 SETTLED_COUNT = 10  # Readings at the end of a washout, after the latest release.
 MEDIAN_LENGTH = 7  # A spike or a step moves no median of this many readings, or of their changes.
 MIN_CALM_FRACTION = 1 / 3  # The scale of `SETTLED_COUNT` normal changes is below this once in 300.
+MAX_CHANCE_RATIO = 1.5  # It is below the true scale by more than this once in 8.
 MIN_RETURN_COUNT = 3  # Abrupt changes at the start of a pulse. A spike makes two.
 # That chance puts so many isolated values outside the second half of a washout. With none in that half, two
 # in the `RISE_COUNT` readings of a pulse suffice.
@@ -104,6 +105,8 @@ class HoldResiduals:
     def is_steady(self, scale: float) -> bool:
         """Return whether the level is constant, and no noise of this or another hold far exceeds `scale`."""
         is_calm = scale < MIN_CALM_FRACTION * self._channel.model.noise.unit
+        # A scale from so few readings is often too low by chance.
+        scale = max(scale, min(self._channel.quiet_scale, MAX_CHANCE_RATIO * scale))
         return not (self._has_level_changed or is_calm or self._max_median_change > EVENT_SCORE * scale)
 
     def mark_rises(self, times: FloatArray, starts: FloatArray) -> NDArray[np.bool_]:
