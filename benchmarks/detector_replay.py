@@ -9,6 +9,7 @@ pickles: replay only those that you have recorded.
 """
 
 import argparse
+import gc
 import math
 import pickle
 import time
@@ -124,7 +125,9 @@ def replay_sweep(save_directory, reference_directory, step, path):
     """Return the CPU seconds of each analysis, and the names of the outputs that differ, by its index."""
     compile_detector()
     seconds, outputs, differences = [], {}, {}
-    for index, arguments in list(enumerate(load_calls(path)))[::step]:
+    calls = list(enumerate(load_calls(path)))[::step]
+    gc.set_threshold(100_000)  # As in a node's analysis process.
+    for index, arguments in calls:
         started_at = time.process_time()
         analysis = analyze_hold(*arguments)
         seconds.append(time.process_time() - started_at)

@@ -3,8 +3,11 @@
 import numpy as np
 
 from vantra.detection.evidence import EXPLORER_DTYPE, LOOK_DTYPE, PULSE_DTYPE, ParameterLog, Segment
+from vantra.detection.model.coincidences import mark_jumps
+from vantra.detection.model.competition import mark_near_candidates
 from vantra.detection.model.curve_search import fit_curves
 from vantra.detection.model.design import SignalModel, build_design
+from vantra.detection.model.events import Events, estimate_background
 from vantra.detection.model.noise import INITIAL_SPECTRUM
 from vantra.detection.model.pooling import LookEquations
 from vantra.detection.model.probe_shape import compute_shape_responses
@@ -31,6 +34,9 @@ def compile_detector() -> None:
         readings = StackedReadings([fit])
         fit_curves(readings, {}, {log.key: survey_logs(readings, {log.key: model.own_lag})[log.key][1]})
         measure_spreads(fit, 1.0)
+        is_jump = mark_jumps(design.times, fit.residuals, design.added_variances, 1.0, 1.0)
+        estimate_background([Events(segment, design.times, is_jump)], 0, model.own_lag, 1.0)
+        mark_near_candidates(design.own_lag_responses, is_jump)
         compute_shape_responses(design.times, design.pulses[:, 1:3], np.zeros(4))
         equations = LookEquations([fit], [0], np.zeros((1, 1, 1, 2)), 1)
         equations.estimate_effects(equations.sum_equations(np.ones((1, 1))), np.ones((1, 1, 1)))

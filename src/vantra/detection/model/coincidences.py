@@ -20,6 +20,7 @@ from vantra.detection.model.events import Events
 from vantra.detection.model.regression import SegmentFit
 from vantra.detection.model.responses import MAX_EXCESS_DELAY_TRIALS, MAX_LONG_DELAY_TRIALS
 from vantra.detection.readings.exact_values import build_rate_scorer, measure_rate_changes
+from vantra.experiment.compilation import compile_kernel
 from vantra.experiment.lag import FloatArray
 
 # In standard deviations of a change. Normal noise reaches it once in 150,000 readings, and a step of 10
@@ -48,6 +49,21 @@ def compute_min_event(channel: ChannelState) -> float:
     )
 
 
+@compile_kernel
+def mark_jumps(
+    periods: FloatArray, values: FloatArray, added_variances: FloatArray, scale: float, min_size: float
+) -> BoolArray:
+    """Mark the changes beyond `EVENT_SCORE` and `min_size`. Their variance grows with `periods`."""
+    is_jump = np.zeros(len(values), np.bool_)
+    for index in range(1, len(values)):
+        variance = (1 + max(periods[index] - periods[index - 1], 1.0)) * scale**2
+        variance += added_variances[index] + added_variances[index - 1]
+        is_jump[index] = abs(values[index] - values[index - 1]) > max(
+            EVENT_SCORE * np.sqrt(variance), min_size
+        )
+    return is_jump
+
+
 def mark_abrupt_changes(
     channel: ChannelState, fit: SegmentFit, allows_spreads: bool = True, restored: FloatArray | float = 0.0
 ) -> NDArray[np.bool_]:
@@ -55,11 +71,14 @@ def mark_abrupt_changes(
 
     If `allows_spreads`, the noise includes the known spreads and the errors of the own transients.
     """
-    added = fit.extras[kalman.EXPOSURE] + allows_spreads * fit.design.added_variances
-    steps = np.maximum(np.diff(fit.design.times) / channel.period_seconds, 1.0)
-    variances = (1 + steps) * channel.quiet_scale**2 + (added[1:] + added[:-1]) * fit.design.scale**2
-    limits = np.maximum(EVENT_SCORE * np.sqrt(variances), compute_min_event(channel))
-    return np.append(False, np.abs(np.diff(fit.residuals + restored)) * fit.design.scale > limits)
+    design = fit.design
+    added = (
+        fit.extras[kalman.EXPOSURE] + design.added_variances
+        if allows_spreads
+        else fit.extras[kalman.EXPOSURE]
+    )
+    scales = channel.quiet_scale / design.scale, compute_min_event(channel) / design.scale
+    return mark_jumps(design.times / channel.period_seconds, fit.residuals + restored, added, *scales)
 
 
 def list_events(channel: ChannelState, fits: Sequence[SegmentFit]) -> list[Events]:
@@ -172,8 +191,9 @@ def measure_coincidences(channel: ChannelState, fits: Sequence[SegmentFit], test
             changes, sender, probe, lag, period_seconds
         )
     for fit in fits:
-        sizes = np.abs(fit.coefficients * fit.is_selected)[: len(fit.design.looks)] * fit.design.scale
-        keys.update(fit.design.looks[["sender", "probe"]][sizes > EVENT_SCORE * channel.quiet_scale].tolist())
+        rows = zip(fit.design.looks.tolist(), (fit.coefficients * fit.is_selected).tolist(), strict=False)
+        limit = EVENT_SCORE * channel.quiet_scale / fit.design.scale
+        keys.update(look[:2] for look, size in rows if abs(size) > limit)
     for sender, probe in keys & positions.keys():
         scores[positions[sender, probe]] = _score_with_responses(channel, fits, changes, sender, probe)
     if channel.model.sensor.isolated_values:

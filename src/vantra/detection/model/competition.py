@@ -5,10 +5,12 @@ removes the looks in which the response is largest, and the others then clear it
 """
 
 import functools
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
+from vantra.detection.arrays import BoolArray
 from vantra.detection.model import kalman
 from vantra.detection.model.design import Design, SignalModel
 from vantra.detection.model.pooling import ANY_LOOK
@@ -20,6 +22,7 @@ from vantra.detection.model.responses import (
     compute_responses,
     repeat_lags,
 )
+from vantra.experiment.compilation import compile_kernel
 from vantra.experiment.lag import FloatArray, Lag
 
 # A candidate's prior, relative to that of a disturbance. A disturbance has about 100 candidates.
@@ -48,13 +51,15 @@ def _insert_columns(
     owners: NDArray[np.int64],
     sources: NDArray[np.int64] | int,
 ) -> Design:
-    indexes = np.full(len(deviations), len(design.looks))
+    def insert(old: NDArray[Any], new: NDArray[Any]) -> NDArray[Any]:
+        return np.concatenate([old[..., : len(design.looks)], new, old[..., len(design.looks) :]], axis=-1)
+
     return design._replace(
-        columns=np.insert(design.columns, indexes, columns, axis=1),
-        deviations=np.insert(design.deviations, indexes, deviations),
-        owners=np.insert(design.owners, indexes, owners),
-        sources=np.insert(design.sources, indexes, sources),
-        is_curve_error=np.insert(design.is_curve_error, indexes, False),
+        columns=np.ascontiguousarray(insert(design.columns, columns)),
+        deviations=insert(design.deviations, deviations),
+        owners=insert(design.owners, owners),
+        sources=insert(design.sources, np.full(len(deviations), sources)),
+        is_curve_error=insert(design.is_curve_error, np.zeros(len(deviations), bool)),
     )
 
 
@@ -62,6 +67,30 @@ def _compute_max_delay(model: SignalModel, sender: int) -> float:
     if sender in model.neighbors and model.neighbors[sender].is_confirmed:
         return model.get_lag(sender).delay + MAX_EXCESS_DELAY_TRIALS * model.trial_seconds
     return np.inf
+
+
+@compile_kernel
+def mark_near_candidates(candidates: FloatArray, is_disturbed: BoolArray) -> BoolArray:
+    """Mark the columns that change at a disturbance and are longer than a spike, which would be alike."""
+    count = candidates.shape[1]
+    sums, peaks, changes, near_changes = (
+        candidates[0].copy(),
+        candidates[0].copy(),
+        np.zeros(count),
+        np.zeros(count),
+    )
+    for index in range(1, len(candidates)):
+        for column in range(count):
+            value = candidates[index, column]
+            change = abs(value - candidates[index - 1, column])
+            sums[column], peaks[column] = sums[column] + value, max(peaks[column], value)
+            changes[column] = max(changes[column], change)
+            near_changes[column] = max(near_changes[column], change * is_disturbed[index])
+    is_near = np.empty(count, np.bool_)
+    for column in range(count):
+        is_long = sums[column] > MAX_SPIKE_READINGS * peaks[column]
+        is_near[column] = is_long and near_changes[column] > changes[column] / 2
+    return is_near
 
 
 def _select_responses(fit: SegmentFit) -> tuple[Design, list[tuple[int, Lag]]]:
@@ -83,13 +112,11 @@ def _select_responses(fit: SegmentFit) -> tuple[Design, list[tuple[int, Lag]]]:
     pulses[:, 0] = looks.searchsorted(pulses[:, 0])
     lags = _list_candidate_lags(delay_count, model.trial_seconds)
     candidates = compute_responses(design.times, pulses, repeat_lags(lags, len(looks)))
-    # A candidate changes at a disturbance, and is longer than a spike, from which no reading would tell it.
-    changes = np.abs(np.diff(candidates, axis=0, prepend=candidates[:1]))
-    is_near = changes[is_disturbed].max(axis=0) > changes.max(axis=0) / 2
+    is_near = mark_near_candidates(candidates, is_disturbed)
     # A train has shown the delay of a confirmed response, so a much later edge has another cause.
     max_delays = [_compute_max_delay(model, sender) for sender in design.looks["sender"][looks].tolist()]
     is_near &= (lags[:, 1] <= np.array(max_delays)[:, None]).ravel()
-    indexes = (is_near & (candidates.sum(axis=0) > MAX_SPIKE_READINGS * candidates.max(axis=0))).nonzero()[0]
+    indexes = is_near.nonzero()[0]
     if not len(indexes):
         return design, []
     candidates = candidates[:, indexes]
@@ -110,7 +137,8 @@ def _select_responses(fit: SegmentFit) -> tuple[Design, list[tuple[int, Lag]]]:
         return design, []
     # Among many disturbances, some resemble a response by chance, but leave others beside its edges.
     is_left = coefficients[:disturbance_count].reshape(2, -1).any(axis=0)
-    is_edge = changes[:, indexes[selected]] > changes[:, indexes[selected]].max(axis=0) / 2
+    changes = np.abs(np.diff(candidates[:, selected], axis=0, prepend=candidates[:1, selected]))
+    is_edge = changes > changes.max(axis=0) / 2
     is_beside = np.convolve(is_left, np.ones(3), "same") > 0
     selected = selected[
         (is_edge & is_beside[:, None]).sum(axis=0) <= MAX_DISTURBED_FRACTION * is_edge.sum(axis=0)

@@ -140,11 +140,11 @@ def _add_look_terms(
         edges[look].append((start, end))
     known, own_lag_columns = [], list(range(len(looks)))
     for index, (sender, probe, is_valid) in enumerate(looks.tolist()):
-        lag, owner = model.own_lag, sender if is_valid else NO_INDEX
-        if model.get_shape(sender, probe):  # It is only a nuisance term for the tests at the family of lags.
+        lag, owner, neighbor = model.own_lag, sender if is_valid else NO_INDEX, model.neighbors.get(sender)
+        if neighbor and probe in neighbor.shapes:  # It is only a nuisance term for the family of lags.
             owner = NO_INDEX
-        elif sender in model.neighbors:
-            known.append((index, lag := model.get_lag(sender), owner, model.neighbors[sender].sizing_seconds))
+        elif neighbor:
+            known.append((index, lag := model.get_lag(sender), owner, neighbor.sizing_seconds))
         terms.add_term(edges[index], lag, deviations[index], owner, index)
     for index, lag, owner, slow_seconds in known:
         if lag != model.own_lag:
@@ -175,6 +175,8 @@ def _add_shape_terms(
     A look's column is what it adds to the earlier ones. Three terms allow for the level at the start of
     the hold, and for errors of the time constants.
     """
+    if not any(neighbor.shapes for neighbor in model.neighbors.values()):
+        return {}
     looks, pulses = np.frombuffer(segment.looks, LOOK_DTYPE), np.frombuffer(segment.pulses, PULSE_DTYPE)
     columns, pulses = dict[int, FloatArray](), pulses[pulses["look"] != hidden_look]
     for sender, neighbor in model.neighbors.items():

@@ -13,8 +13,10 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from vantra.detection.evidence import EXPLORER_DTYPE, LOOK_DTYPE, PULSE_DTYPE, Segment
+from vantra.detection.arrays import BoolArray
+from vantra.detection.evidence import EXPLORER_DTYPE, LOOK_DTYPE, PULSE_DTYPE, Segment, Table
 from vantra.detection.model.responses import MAX_EXCESS_DELAY_TRIALS
+from vantra.experiment.compilation import compile_kernel
 from vantra.experiment.lag import FloatArray, Lag
 
 # The alternatives to chance: a push causes an event at this fraction of its readings, or of its edges.
@@ -47,7 +49,7 @@ class Background(NamedTuple):
 
     def score_window(self, is_event: NDArray[np.bool_], probability: float) -> float:
         """Score consecutive readings, among which the push causes an event with `probability`."""
-        if not is_event.any():
+        if True not in is_event.tolist():
             return math.log(1 - probability) if len(is_event) else 0.0
         chance = 1 - (1 - self.event_rate) * (1 - self.start_rate) ** (len(is_event) - 1)
         return math.log(1 - probability + probability / chance)
@@ -82,18 +84,45 @@ def mark_exploration(segment: Segment, times: FloatArray, sender: int) -> NDArra
     return np.asarray(((times[:, None] <= holds["start"]) | (times[:, None] > holds["end"])).any(axis=1))
 
 
+@compile_kernel
+def _count_other_events(
+    counts: FloatArray,
+    times: FloatArray,
+    is_event: BoolArray,
+    edges: FloatArray,
+    explorers: Table,
+    sender: int,
+) -> None:
+    """Add the readings outside the pulses `edges` to the `counts` of `estimate_background`."""
+    start, end = -np.inf, np.inf
+    for explorer in explorers:
+        if explorer.sender == sender:
+            start, end = explorer.start, explorer.end
+    for index, time in enumerate(times):
+        is_pushed = False
+        for pulse in range(len(edges)):
+            is_pushed |= edges[pulse, 0] < time <= edges[pulse, 1]
+        for row in range(0 if is_pushed else 2 if start < time <= end else 1):
+            counts[row, 0] += is_event[index]
+            counts[row, 1] += is_event[index] and not (index > 0 and is_event[index - 1])
+            counts[row, 2] += 1
+
+
 def estimate_background(
     history: Iterable[Events], sender: int, lag: Lag, period_seconds: float
 ) -> Background:
     """The sender's exploration may cause events too, so it is left out if that lowers the rate."""
     # For all other readings and for those while the sender held: the events, their runs, and the readings.
-    counts = np.array([(0.1, 0.1, 20.0), (1.0, 1.0, 10.0)])
+    counts, offsets = (
+        np.array([(0.1, 0.1, 20.0), (1.0, 1.0, 10.0)]),
+        (0.0, period_seconds + lag.time_constant),
+    )
     for segment, times, is_event in history:
-        edges = list_edges(segment, sender) + lag.delay + np.array([0.0, period_seconds + lag.time_constant])
-        is_other = ~mark_pulses(times, edges)
-        is_start = is_event & ~np.append(False, is_event[:-1])
-        marks = np.array([is_other, is_other & ~mark_exploration(segment, times, sender)])
-        counts += marks @ np.column_stack([is_event, is_start, np.ones(len(times))])
+        edges, explorers = (
+            list_edges(segment, sender) + lag.delay + offsets,
+            np.frombuffer(segment.explorers, EXPLORER_DTYPE),
+        )
+        _count_other_events(counts, times, is_event, edges, explorers, sender)
     return Background(*(counts[:, :2] / counts[:, 2:]).min(axis=0).tolist())
 
 

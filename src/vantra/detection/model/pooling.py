@@ -265,10 +265,10 @@ def _list_inputs(
 ) -> tuple[IndexArray, FloatArray]:
     """Return the `inputs` of `_add_equations` for the senders in `rows`, and their pulses."""
     edges, offsets = defaultdict(list), range(0, component_count * (probe_count + 1), probe_count + 1)
-    looks = fit.design.looks.tolist()
+    looks, owners = fit.design.looks.tolist(), fit.design.owners.tolist()
     for look, start, end, _ in fit.design.pulses.tolist():
         sender, probe, _ = looks[int(look)]
-        if fit.design.owners[int(look)] == sender and sender in rows and probe < probe_count:
+        if sender in rows and owners[int(look)] == sender and probe < probe_count:
             for offset in offsets:
                 edges[sender, rows[sender], offset + probe].append((start, end))
     senders = {sender for sender, _, _ in edges}

@@ -47,7 +47,7 @@ def _select_cheapest_terms(
     A greedy search can take equal responses to consecutive pulses for a level shift with a spike in each gap.
     """
     count, first = len(values), kalman.select_terms(rows, columns, values, precisions, penalties)
-    if not first[count : 2 * count].any() or np.count_nonzero(first[: 2 * count]) < 2:
+    if np.count_nonzero(first[: 2 * count]) < 2 or not first[count : 2 * count].any():
         return first
     response_penalties = np.append(np.full(2 * count, np.inf), penalties[2 * count :])
     is_response = kalman.select_terms(rows, columns, values, precisions, response_penalties)[2 * count :] != 0

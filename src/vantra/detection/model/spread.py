@@ -76,7 +76,9 @@ def measure_spreads(fit: SegmentFit, unit: float) -> FloatArray:
     design = fit.design
     squares = ((fit.residuals[1:] - fit.residuals[:-1]) * design.scale) ** 2
     variance = max(2 * unit**2, float(np.sort(squares)[len(squares) // 4]) / _LOWER_QUARTILE / 2)
-    responses = design.own_lag_responses * ~design.mark_other_spreads(design.own_lag_responses.T).T
+    responses = design.own_lag_responses
+    if design.added_variances.max() > 1:
+        responses = responses * ~design.mark_other_spreads(responses.T).T
     sums = _score_looks(fit, squares, np.ascontiguousarray(responses), variance)
     for look in (np.maximum(sums[:, 0], sums[:, 3]) > 0).nonzero()[0].tolist():
         if (reference := _measure_reference(fit, squares, look)) > MIN_VARIANCE_RATIO * variance:
