@@ -10,7 +10,7 @@ from vantra.detection.evidence import EXPLORER_DTYPE, LOOK_DTYPE, PULSE_DTYPE, N
 from vantra.detection.ledger import Ledger
 from vantra.detection.model.competition import fit_competing_responses
 from vantra.detection.model.curves import filter_trials
-from vantra.detection.model.fitting import fit_channel, update_fit
+from vantra.detection.model.fitting import fit_channel
 from vantra.detection.model.neighbors import list_curves
 from vantra.detection.model.own_lag import OwnLag
 from vantra.detection.model.pooling import LookEquations
@@ -18,6 +18,7 @@ from vantra.detection.model.regression import SegmentFit
 from vantra.detection.readings.sensor import update_resolution
 from vantra.detection.receiver import open_pairs
 from vantra.detection.requests import build_payload
+from vantra.detection.updates.estimation import update_fit
 from vantra.experiment import demand
 from vantra.experiment.lag import Lag
 from vantra.fleet.model import Settings

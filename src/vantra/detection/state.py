@@ -23,11 +23,11 @@ from vantra.detection.model.raw_scale import has_gain_changed
 from vantra.detection.plan_changes import compare_neighborhoods, list_members, list_unplanned_senders
 from vantra.detection.push_amplitudes import record_amplitudes
 from vantra.detection.readings import phases
-from vantra.detection.readings.exact_values import restore_caused_values
 from vantra.detection.readings.phases import CompletedPush, HoldContext, Push
 from vantra.detection.readings.segments import SegmentBuilder, ValidatedSegment
 from vantra.detection.readings.sensor import assume_dead_band, compute_visible_fraction
 from vantra.detection.updates.estimation import PairContext, update_tests
+from vantra.detection.updates.exact_values import restore_caused_values
 from vantra.detection.updates.further_probes import drop_released_readings
 from vantra.detection.updates.washouts import (
     count_missed_washout,

@@ -20,10 +20,10 @@ from vantra.detection.evidence import EXPLORER_DTYPE, LOOK_DTYPE, Segment
 from vantra.detection.ledger import Ledger, Suspect
 from vantra.detection.model.design import NO_INDEX, Design, compute_median
 from vantra.detection.model.events import SIGNIFICANT_SCORE, list_edges
+from vantra.detection.model.isolated_values import mark_isolated_readings, measure_rate_changes
 from vantra.detection.model.probe_shape import ProbeShape, compute_shape_responses
 from vantra.detection.model.regression import SegmentFit, share_lines
 from vantra.detection.model.survey import build_survey_columns
-from vantra.detection.readings.exact_values import mark_isolated_readings, measure_rate_changes
 from vantra.detection.readings.phases import CompletedPush
 from vantra.detection.readings.sensor import BLOCK_LENGTH
 from vantra.experiment.lag import FloatArray

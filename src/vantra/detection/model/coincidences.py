@@ -17,9 +17,9 @@ from vantra.detection.evidence import Table
 from vantra.detection.model import events, kalman
 from vantra.detection.model.competition import MAX_SPIKE_READINGS
 from vantra.detection.model.events import Events
+from vantra.detection.model.isolated_values import build_rate_scorer, measure_rate_changes
 from vantra.detection.model.regression import SegmentFit
 from vantra.detection.model.responses import MAX_EXCESS_DELAY_TRIALS, MAX_LONG_DELAY_TRIALS
-from vantra.detection.readings.exact_values import build_rate_scorer, measure_rate_changes
 from vantra.experiment.compilation import compile_kernel
 from vantra.experiment.lag import FloatArray
 

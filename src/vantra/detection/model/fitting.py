@@ -154,13 +154,3 @@ def fit_channel(
     fits = fitter.fit_segments([x for x, y in zip(fitter.model.segments, looks, strict=True) if y & selected])
     share_lines(fits)
     return ChannelFit(fitter.model, fits, sorted(selected), fitter.is_refit)
-
-
-def update_fit(channel: ChannelState, senders: Collection[int] | None) -> ChannelFit:
-    """Store what the newest segment shows. `senders` is None if a new own lag outdates the noise model."""
-    if senders is None:
-        channel.model.noise.fitted_count = 0
-    fit = fit_channel(channel.model.segments, channel, senders)
-    for name in ChannelModel.__struct_fields__:
-        setattr(channel.model, name, getattr(fit.model, name))
-    return fit

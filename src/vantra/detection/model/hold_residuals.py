@@ -13,13 +13,13 @@ from vantra.detection.evidence import Segment
 from vantra.detection.model import kalman
 from vantra.detection.model.coincidences import EVENT_SCORE, compute_min_event
 from vantra.detection.model.events import mark_pulses
+from vantra.detection.model.isolated_values import mark_isolated_readings
 from vantra.detection.model.raw_scale import (
     compute_min_scale,
 )
 from vantra.detection.model.regression import SegmentFit
 from vantra.detection.model.release_steps import ReleaseSteps
 from vantra.detection.model.responses import MAX_EXCESS_DELAY_TRIALS
-from vantra.detection.readings.exact_values import mark_isolated_readings
 from vantra.experiment.lag import FloatArray
 
 SETTLED_COUNT = 10  # Readings at the end of a washout, after the latest release.

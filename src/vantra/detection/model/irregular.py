@@ -18,6 +18,7 @@ from vantra.detection.evidence import Estimate, Neighbor
 from vantra.detection.model import events
 from vantra.detection.model.coincidences import mark_abrupt_changes
 from vantra.detection.model.events import MAX_COINCIDENCE_SCORE, SIGNIFICANT_SCORE, Events
+from vantra.detection.model.isolated_values import mark_isolated_readings, measure_rate_changes
 from vantra.detection.model.noise_unit import MAX_MISFIT_FRACTION
 from vantra.detection.model.probe_shape import ProbeShape, compute_shape_responses
 from vantra.detection.model.regression import SegmentFit
@@ -26,7 +27,6 @@ from vantra.detection.model.shape_search import MeanModel, ShapeSearch, SpreadMo
 from vantra.detection.model.sizing import NOISE_ERROR_FACTORS, compute_error_factor, summarize_mixture
 from vantra.detection.model.spread import NEUTRAL_FRACTION, VARIANCE_FACTOR
 from vantra.detection.model.value_rates import RateModel
-from vantra.detection.readings.exact_values import mark_isolated_readings, measure_rate_changes
 from vantra.experiment.lag import FloatArray
 
 # Log-likelihood that a shape must gain over its alternatives, and that keeps it or is worth another look.

@@ -18,6 +18,7 @@ from vantra.detection.model.bursts import list_burst_senders
 from vantra.detection.model.coincidences import mark_abrupt_changes
 from vantra.detection.model.design import EXPLORATION_VARIANCE, MIN_CURVE_ERROR, compute_median
 from vantra.detection.model.imitation import is_replicated
+from vantra.detection.model.isolated_values import mark_isolated_readings
 from vantra.detection.model.kalman import MEDIAN_DEVIATION
 from vantra.detection.model.neighbors import list_curves
 from vantra.detection.model.noise import estimate_unit
@@ -30,7 +31,6 @@ from vantra.detection.model.raw_scale import (
 from vantra.detection.model.regression import SegmentFit
 from vantra.detection.model.spread import NEUTRAL_FRACTION, measure_spreads
 from vantra.detection.readings import sensor
-from vantra.detection.readings.exact_values import mark_isolated_readings
 from vantra.experiment.lag import FloatArray
 
 MIN_DIFFERENCE_COUNT = 24

@@ -14,10 +14,10 @@ from vantra.detection.arrays import compute_midpoint
 from vantra.detection.channel import ChannelState
 from vantra.detection.evidence import EXPLORER_DTYPE, PULSE_DTYPE, Segment, Table
 from vantra.detection.model.design import compute_median
+from vantra.detection.model.isolated_values import list_operating_segments
 from vantra.detection.model.kalman import MEDIAN_DEVIATION
 from vantra.detection.model.noise import estimate_unit
 from vantra.detection.model.regression import SegmentFit
-from vantra.detection.readings.exact_values import list_operating_segments
 from vantra.detection.readings.frequent_values import DOMINANT_FRACTION
 from vantra.experiment.compilation import compile_kernel
 from vantra.experiment.lag import FloatArray

@@ -12,14 +12,10 @@ import numpy as np
 from vantra.detection.channel import CERTAIN_SCORE, VISIBLE_SCORE, ChannelState
 from vantra.detection.evidence import Estimate
 from vantra.detection.model import events
+from vantra.detection.model.isolated_values import follow_shapes, mark_isolated_readings, mark_other_responses
 from vantra.detection.model.regression import SegmentFit
 from vantra.detection.model.sizing import NOISE_ERROR_FACTORS
 from vantra.detection.model.spread import NEUTRAL_FRACTION
-from vantra.detection.readings.exact_values import (
-    follow_shapes,
-    mark_isolated_readings,
-    mark_other_responses,
-)
 from vantra.experiment.lag import FloatArray
 
 # Agresti and Coull's estimate of a rate adds this many readings of each kind, which keeps its error above 0.

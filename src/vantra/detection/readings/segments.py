@@ -26,8 +26,8 @@ from vantra.detection.model.own_shape import is_shape_outweighed, learn_own_shap
 from vantra.detection.plan_changes import list_members, list_unplanned_senders
 from vantra.detection.readings import phases, sensor
 from vantra.detection.readings.counters import CounterEvidence, compute_rates, update_counter_evidence
-from vantra.detection.readings.exact_values import add_codes, ingest_exact_values
 from vantra.detection.readings.phases import CompletedPush, HoldContext, Push
+from vantra.detection.updates.exact_values import add_codes, ingest_exact_values
 from vantra.experiment.lag import FloatArray, Lag
 from vantra.protocol.records import Observation, VoidReason
 

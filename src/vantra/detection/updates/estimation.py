@@ -12,12 +12,12 @@ import numpy as np
 
 from vantra.detection.arrays import BoolArray, IndexArray, mark_members
 from vantra.detection.channel import CERTAIN_SCORE, VISIBLE_SCORE, ChannelState
-from vantra.detection.evidence import Neighbor, ObservedResponse, PairEvidence, Table
+from vantra.detection.evidence import ChannelModel, Neighbor, ObservedResponse, PairEvidence, Table
 from vantra.detection.model.coincidences import measure_coincidences
 from vantra.detection.model.design import compute_median
 from vantra.detection.model.events import SIGNIFICANT_SCORE
 from vantra.detection.model.exclusions import UNEXPLAINED_SCORE, UNIT_VARIANCE, measure_exclusions
-from vantra.detection.model.fitting import update_fit
+from vantra.detection.model.fitting import ChannelFit, fit_channel
 from vantra.detection.model.look_assessment import MAX_REFERENCE_COUNT
 from vantra.detection.model.looks import History
 from vantra.detection.model.measurement import (
@@ -80,6 +80,16 @@ def update_tests(channel: ChannelState, senders: set[int] | None, context: PairC
             break
         senders = None
     return fits[-1] if fits and fits[-1].segment is channel.model.segments[-1] else None
+
+
+def update_fit(channel: ChannelState, senders: Collection[int] | None) -> ChannelFit:
+    """Store what the newest segment shows. `senders` is None if a new own lag outdates the noise model."""
+    if senders is None:
+        channel.model.noise.fitted_count = 0
+    fit = fit_channel(channel.model.segments, channel, senders)
+    for name in ChannelModel.__struct_fields__:
+        setattr(channel.model, name, getattr(fit.model, name))
+    return fit
 
 
 def _update_tests_once(

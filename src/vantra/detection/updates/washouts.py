@@ -12,10 +12,10 @@ from vantra.detection.evidence import Neighbor, PairEvidence, Washout, WashoutLo
 from vantra.detection.ledger import Ledger
 from vantra.detection.model.events import SIGNIFICANT_SCORE, list_edges
 from vantra.detection.model.hold_residuals import MIN_CALM_FRACTION, RISE_COUNT, SETTLED_COUNT, HoldResiduals
+from vantra.detection.model.isolated_values import is_rate_release_possible
 from vantra.detection.model.regression import SegmentFit
 from vantra.detection.model.release_steps import has_rise
 from vantra.detection.model.shape_search import MAX_RELEASE_TRIALS
-from vantra.detection.readings.exact_values import is_rate_release_possible
 from vantra.detection.rules.interface import Bound, MeasurementRequest, RuleResult
 from vantra.detection.rules.release import (
     HALVING_COUNT,
