@@ -2,9 +2,13 @@
 
 import itertools
 
+import numpy as np
 import pytest
 
 from tests.detection.response_plant import Response, ResponseSweep
+from tests.detection.synthetic_channel import Hold, build_channel
+from vantra.detection.evidence import Segment
+from vantra.detection.model.raw_scale import has_gain_changed
 
 SEEDS = range(4)
 
@@ -33,6 +37,17 @@ def test_quantum_of_an_earlier_sweep_is_dropped():
         assert verdicts.keys() == {"ab", "ba"}
         assert verdicts["ab"].effect == pytest.approx(0.02, rel=0.15)
         assert verdicts["ba"].ruled_out_effect < 0.003
+
+
+def test_gain_change_is_recognized_although_the_few_earlier_changes_seldom_reverse():
+    hold, channel = Hold(width=4, reference=20), build_channel()
+    values = 100 + hold.draw_noise(0)
+    values[:13] = 1000 * (100 + np.array([0, 1, 2, 3, 2, 1, 0, -1, 0, 1, 2, 1, 0]))
+    segment = Segment(
+        0.0, 0.0, *(x.astype("<f4").tobytes() for x in (hold.times, values)), b"", b"", [], b"", []
+    )
+    channel.model.segments.append(segment)
+    assert has_gain_changed(channel, None)
 
 
 @pytest.mark.parametrize(("first_gain", "reading_count"), [(1000, 30), (1000, 20), (0.001, 30)])

@@ -269,11 +269,12 @@ def has_gain_changed(channel: ChannelState, newest_fit: SegmentFit | None) -> bo
         or not _has_noise(channel)
     ):
         return False
-    # A transient that decays to a level near 0 shrinks both too, but it does not reverse its direction.
-    signs = np.sign(changes[:index] if noise_change < 0 else changes[index:])
-    if np.mean(signs[1:] != signs[:-1]) < 2 * MIN_REVERSAL_FRACTION:
-        return False
     calm, noisy = np.hsplit(table, [index])[:: 1 if noise_change > 0 else -1]
+    # A transient that decays to a level near 0 shrinks both too, but it neither reverses nor keeps its level.
+    signs = np.sign(changes[:index] if noise_change < 0 else changes[index:])
+    low, high = np.quantile(noisy[1], (1 / 4, 3 / 4))
+    if np.mean(signs[1:] != signs[:-1]) < MIN_REVERSAL_FRACTION * (1 if high < MAX_SCALE_RATIO * low else 2):
+        return False
     if _has_equal_responses(calm[1], noisy[1]) or _has_calm_interval(calm[0], noisy[0]):
         return False
     # Around 0, the level does not tell a gain from lagged responses, whose fit may leave large residuals.
