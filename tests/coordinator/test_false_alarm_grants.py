@@ -5,8 +5,8 @@ import asyncio
 import pytest
 
 from tests.coordinator.sweep_harness import DAY, SweepHarness, build_loop
-from vantra.detection import decisions
 from vantra.detection.evidence import decode_evidence
+from vantra.detection.updates import decisions
 from vantra.planning.sweeps.false_alarm_pool import FalseAlarmPool
 
 LOOP_IDS = "abcdef"

@@ -4,8 +4,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from vantra.detection.decisions import _list_undated_responses
 from vantra.detection.evidence import ObservedResponse
+from vantra.detection.updates.decisions import _list_undated_responses
 
 HOUR = 3600
 

@@ -6,7 +6,6 @@ from msgspec.structs import replace
 
 from tests.detection.sweeps import MODEL, ChangingSweep, build_coupling, build_scenario
 from vantra.detection.confirmation.budget import build_report, charge_aborted_train
-from vantra.detection.decisions import Decisions
 from vantra.detection.evidence import (
     LOOK_DTYPE,
     Attempt,
@@ -16,6 +15,7 @@ from vantra.detection.evidence import (
     store_evidence,
 )
 from vantra.detection.ledger import Ledger
+from vantra.detection.updates.decisions import Decisions
 from vantra.fleet.model import Channel, Settings
 from vantra.planning.rounds.planner import LoopConstraint
 from vantra.protocol.verdicts import UndecidedReason

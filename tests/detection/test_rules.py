@@ -1,4 +1,4 @@
-"""Each rule keeps a response open that all other rules would clear. `test_raw_readings` has the eighth."""
+"""Each rule keeps a response open that all other rules would clear. `test_raw_readings` tests that rule."""
 
 import numpy as np
 import pytest
@@ -11,6 +11,7 @@ from vantra.detection.model.regression import SegmentFit
 from vantra.detection.rules import (
     calibration,
     delay,
+    effort,
     event_rate,
     mean,
     raw_readings,
@@ -18,9 +19,11 @@ from vantra.detection.rules import (
     release,
     variance,
 )
+from vantra.detection.rules.interface import MeasurementRequest
 from vantra.detection.updates.combination import MODEL_RULES
 from vantra.experiment.lag import Lag
-from vantra.protocol.verdicts import DAY_SECONDS
+from vantra.experiment.rule_ids import RuleId
+from vantra.protocol.verdicts import DAY_SECONDS, UndecidedReason
 
 
 def clears_small_response():
@@ -98,6 +101,17 @@ def test_two_small_spikes_in_a_pulse_need_another_look():
     assert not hold.is_cleared(build_channel(), values)
 
 
+@pytest.mark.parametrize("has_rule", [True, False])
+def test_pair_that_no_look_decides_ends_only_through_the_effort_rule(has_rule, monkeypatch):
+    monkeypatch.setattr(effort, "MAX_EXPERIMENT_COUNT", 3)
+    monkeypatch.setattr(variance, "evaluate_rule", lambda *_: {0: MeasurementRequest(RuleId.VARIANCE)})
+    if not has_rule:
+        monkeypatch.setattr(effort, "evaluate_rule", lambda *_: {})
+    sweep = ResponseSweep("ab", [], seed=0)
+    sweep.run_rounds(10)
+    assert sweep.states["b"].undecided == ({"a": UndecidedReason.INCONCLUSIVE} if has_rule else {})
+
+
 def test_no_rule_changes_its_arguments(monkeypatch):
     called_rules = set()
 
@@ -113,7 +127,7 @@ def test_no_rule_changes_its_arguments(monkeypatch):
 
         monkeypatch.setattr(rule, "evaluate_rule", compare_arguments)
 
-    for rule in (rules := {*MODEL_RULES, release, raw_readings}):
+    for rule in (rules := {*MODEL_RULES, release, raw_readings, effort}):
         wrap_rule(rule)
     response = Response("ab", 12, release=20, outlier_rate=0.3, outlier_size=50)
     assert ResponseSweep("abc", [response], seed=0).run_rounds(8)

@@ -14,7 +14,6 @@ from vantra.detection.confirmation.relayed_sizes import (
     record_unsized_effects,
 )
 from vantra.detection.confirmation.trains import confirm_suspect
-from vantra.detection.decisions import MAX_EMPTY_COUNT, Decisions, merge_spans
 from vantra.detection.evidence import LOOK_DTYPE, MIN_READING_COUNT, Neighbor, Segment
 from vantra.detection.former_responses import list_former_times
 from vantra.detection.ledger import Ledger, Suspect
@@ -24,11 +23,13 @@ from vantra.detection.plan_changes import compare_neighborhoods, list_members, l
 from vantra.detection.push_amplitudes import record_amplitudes
 from vantra.detection.readings import phases
 from vantra.detection.readings.phases import CompletedPush, HoldContext, Push
-from vantra.detection.readings.segments import SegmentBuilder, ValidatedSegment
 from vantra.detection.readings.sensor import assume_dead_band, compute_visible_fraction
+from vantra.detection.rules.effort import MAX_EMPTY_COUNT
+from vantra.detection.updates.decisions import Decisions, merge_spans
 from vantra.detection.updates.estimation import PairContext, update_tests
 from vantra.detection.updates.exact_values import restore_caused_values
 from vantra.detection.updates.further_probes import drop_released_readings
+from vantra.detection.updates.segments import SegmentBuilder, ValidatedSegment
 from vantra.detection.updates.washouts import (
     count_missed_washout,
     list_released_tests,

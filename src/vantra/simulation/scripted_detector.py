@@ -15,7 +15,6 @@ from msgspec.structs import replace
 
 from vantra.detection.analysis import HoldAnalysis, HoldContext
 from vantra.detection.channel import CERTAIN_SCORE, ChannelState
-from vantra.detection.decisions import merge_spans
 from vantra.detection.evidence import Neighbor
 from vantra.detection.ledger import Ledger
 from vantra.detection.model.own_lag import OwnLag
@@ -25,6 +24,7 @@ from vantra.detection.plan_changes import compare_neighborhoods, list_members, l
 from vantra.detection.readings import phases
 from vantra.detection.readings.phases import CompletedPush, Push
 from vantra.detection.receiver import summarize_demand
+from vantra.detection.updates.decisions import merge_spans
 from vantra.experiment.lag import Lag
 from vantra.protocol.records import Observation, VoidReason
 from vantra.protocol.verdicts import ChannelBound, Effect, EvidenceTrace, ReceiverState, Verdict

@@ -20,7 +20,7 @@ from vantra.detection.model import kalman
 from vantra.detection.model.design import DRIFT_PER_TRIAL, compute_median
 from vantra.detection.plan_changes import list_members
 from vantra.detection.readings.phases import CompletedPush, HoldContext, Push
-from vantra.detection.readings.segments import MAX_READING
+from vantra.detection.readings.sensor import MAX_READING
 from vantra.experiment.lag import FloatArray
 from vantra.experiment.trains import recover_schedule
 from vantra.protocol.alignment import EARLIEST_WRITE_OFFSET, LATEST_WRITE_OFFSET

@@ -33,6 +33,8 @@ from vantra.detection.readings.sensor import compute_visible_fraction
 from vantra.experiment.lag import FloatArray, Lag
 
 SUSPECT_SCORE = 4.0  # In standard errors: a response that is cheaper to confirm than to clear.
+# A response that an earlier sweep, a look or the trial logs have shown is a suspect from this score.
+EXPECTED_SUSPECT_SCORE = 2.0
 # Log-likelihood that a lag must gain to replace the channel's own: one in 50 with two free parameters.
 LAG_PENALTY = 4.0
 # A reading of this many noise units is no noise, even if the unit is twice too small.

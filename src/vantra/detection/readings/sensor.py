@@ -15,6 +15,8 @@ from vantra.experiment.lag import FloatArray
 # A run of equal readings is stuck if noise produces it with less than this probability.
 STUCK_PROBABILITY = 0.01
 # The level is taken as constant within this many readings.
+# Larger readings are sensor error codes.
+MAX_READING = 1e18
 BLOCK_LENGTH = 16
 # Noise in quanta. From the last value on, it dithers the quantizer so that the mean reading is linear.
 _DITHERS = np.array([0.02, 0.05, 0.1, 0.14, 0.18, 0.22, 0.26, 0.3, 0.35, 0.45])

@@ -21,6 +21,7 @@ from vantra.detection.model.fitting import ChannelFit, fit_channel
 from vantra.detection.model.look_assessment import MAX_REFERENCE_COUNT
 from vantra.detection.model.looks import History
 from vantra.detection.model.measurement import (
+    EXPECTED_SUSPECT_SCORE,
     LAG_PENALTY,
     SUSPECT_SCORE,
     Measurement,
@@ -33,7 +34,6 @@ from vantra.detection.model.regression import MIN_RESPONSE_RATE, SegmentFit
 from vantra.detection.model.responses import LagRange
 from vantra.detection.model.screening import compute_first_deficit
 from vantra.detection.model.sizing import SLOW_TRIALS, size_response
-from vantra.detection.reversals import discard_reversed_looks
 from vantra.detection.rules import raw_readings
 from vantra.detection.rules.interface import MeasuredTests
 from vantra.detection.updates.combination import apply_model_rules, write_results
@@ -42,13 +42,12 @@ from vantra.detection.updates.irregular_tests import (
     list_changed_senders,
     write_irregularities,
 )
+from vantra.detection.updates.reversals import discard_reversed_looks
 from vantra.experiment.lag import FloatArray, Lag
 from vantra.fleet.model import Loop
 from vantra.protocol.verdicts import TimeSpan, Verdict
 
 SLOWER_RATIO = 1.25  # A neighbor is slower from this multiple of the own lag.
-# A response that an earlier sweep, a look or the trial logs have shown is a suspect from this score.
-EXPECTED_SUSPECT_SCORE = 2.0
 MAX_PASS_COUNT = 4  # A pass that finds a shape or a spread is repeated with it in the model.
 
 

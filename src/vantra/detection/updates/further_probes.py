@@ -15,8 +15,8 @@ from vantra.detection.channel import VISIBLE_SCORE, ChannelState
 from vantra.detection.evidence import Neighbor
 from vantra.detection.ledger import Ledger, Suspect
 from vantra.detection.readings.phases import CompletedPush, Push
-from vantra.detection.readings.segments import Readings
 from vantra.detection.rules.release import START_TOLERANCE_TRIALS
+from vantra.detection.updates.segments import Readings
 from vantra.detection.updates.washouts import count_masked_rises
 from vantra.detection.washout_lengths import mark_masked_tests
 from vantra.experiment.demand import MIN_REFERENCE_COUNT

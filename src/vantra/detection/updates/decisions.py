@@ -9,7 +9,7 @@ import numpy as np
 from msgspec.structs import astuple, replace
 from numpy.typing import NDArray
 
-from vantra.detection.channel import BOUNDS_PER_HOLD, CERTAIN_SCORE, VISIBLE_SCORE, ChannelState
+from vantra.detection.channel import CERTAIN_SCORE, VISIBLE_SCORE, ChannelState
 from vantra.detection.confirmation.budget import transfer_unused_budget
 from vantra.detection.confirmation.cfar import EdgeResult
 from vantra.detection.effect_review import are_effects_different, review_effects, select_step_tests
@@ -24,13 +24,10 @@ from vantra.detection.requests import (
     select_unsized_tests,
     update_gains,
 )
+from vantra.detection.rules import effort
+from vantra.detection.rules.effort import MAX_EMPTY_COUNT
 from vantra.detection.updates.combination import open_deferred_tests
-from vantra.detection.updates.estimation import (
-    EXPECTED_SUSPECT_SCORE,
-    is_earlier_response,
-    list_dated_tests,
-    list_response_times,
-)
+from vantra.detection.updates.estimation import is_earlier_response, list_dated_tests, list_response_times
 from vantra.detection.updates.further_probes import list_doubtful_tests, remeasure_next_test
 from vantra.detection.updates.washouts import find_release_bound, request_coupled_washouts, request_washouts
 from vantra.detection.washout_lengths import is_release_too_late
@@ -50,15 +47,10 @@ from vantra.protocol.verdicts import (
     Verdict,
 )
 
-MAX_EXPERIMENT_COUNT = 150
-MAX_EMPTY_COUNT = 10
 # A coarse sensor hides an effect of over half a quantum only at some levels, until its level drifts.
 # Equipment that is off half of the time likewise voids most experiments.
 MAX_COARSE_EMPTY_COUNT = 30
 MIN_DRIFTING_DITHER = 0.05  # In quanta. With less noise, the readings have shown no drift to wait for.
-MAX_FAILURE_COUNT = 8
-# Whole holds that one test may take on a channel whose lag is only bounded by default.
-MAX_UNKNOWN_LAG_HOLD_COUNT = 8
 
 
 def _join_traces(traces: Sequence[EvidenceTrace]) -> EvidenceTrace:
@@ -539,9 +531,7 @@ class Decisions:
     def abandon_exhausted_pairs(self, empty_reason: UndecidedReason) -> None:
         """Bound the effort per pair. `empty_reason` explains experiments without usable readings."""
         ledger = self._ledger
-        is_exhausted = np.array(
-            [pair.experiment_count >= MAX_EXPERIMENT_COUNT for pair in ledger.pairs], bool
-        )
+        experiment_counts = np.array([pair.experiment_count for pair in ledger.pairs], np.intp)
         may_drift = any(
             x.model.sensor.is_coarse
             and x.model.sensor.dither >= MIN_DRIFTING_DITHER
@@ -553,25 +543,10 @@ class Decisions:
             if pair.empty_count >= (MAX_COARSE_EMPTY_COUNT if may_drift or has_codes else MAX_EMPTY_COUNT):
                 self.abandon_pair(sender, empty_reason)
         for channel in ledger.channels:
-            tests, is_uncleared = channel.tests, channel.mark_uncleared(channel.required_ranges)
-            is_spent = is_exhausted[tests["sender"]] | (tests["failure_count"] >= MAX_FAILURE_COUNT)
-            for sender in tests["sender"][is_spent & is_uncleared].tolist():
-                self.abandon_pair(sender, self._explain_exhaustion(channel))
-            is_unbounded = channel.model.own_lag.is_absent and channel.configuration.max_lag_seconds is None
-            if (
-                is_unbounded
-                and channel.is_calibrated
-                and estimate_hold_count(channel) > MAX_UNKNOWN_LAG_HOLD_COUNT
-            ):
-                # Drift hides an effect at the bound. A faster coupling is still confirmed.
-                may_respond = ledger.mark_senders(
-                    channel, np.isinf(tests["error"]) | (tests["score"] > EXPECTED_SUSPECT_SCORE)
-                )
-                for sender in (
-                    (ledger.mark_senders(channel, is_uncleared) & ~may_respond).nonzero()[0].tolist()
-                ):
-                    if ledger.pairs[sender].experiment_count >= MAX_EMPTY_COUNT:
-                        self.abandon_pair(sender, UndecidedReason.UNKNOWN_LAG)
+            is_unmeasured = channel.model.own_lag.is_absent and channel.is_calibrated
+            history = effort.Effort(experiment_counts, estimate_hold_count(channel) if is_unmeasured else 0.0)
+            for row, result in effort.evaluate_rule(channel, history).items():
+                self.abandon_pair(int(channel.tests["sender"][row]), result.reason)
         self._abandon_unconfirmable_pairs()
         self._abandon_unreleased_pairs()
 
@@ -595,16 +570,6 @@ class Decisions:
                 channel = ledger.channels[suspect.channel]
                 if ledger.mark_required_senders(channel)[: ledger.sender_count].sum() >= held_limit:
                     self.abandon_pair(sender, UndecidedReason.HELD_FRACTION)
-
-    def _explain_exhaustion(self, channel: ChannelState) -> UndecidedReason:
-        if channel.model.sensor.is_coarse:
-            return UndecidedReason.COARSE_SENSOR
-        if not channel.is_calibrated and self._ledger.settings.max_held_fraction < 1:
-            return UndecidedReason.HELD_FRACTION
-        is_slow = (BOUNDS_PER_HOLD - 1) * channel.compute_lag_bound(
-            channel.planned_ranges
-        ) > channel.max_hold_seconds
-        return UndecidedReason.TOO_SLOW_FOR_CAP if is_slow else UndecidedReason.INCONCLUSIVE
 
     def build_state(self) -> ReceiverState:
         ledger, state = self._ledger, self._state

@@ -27,12 +27,11 @@ from vantra.detection.plan_changes import list_members, list_unplanned_senders
 from vantra.detection.readings import phases, sensor
 from vantra.detection.readings.counters import CounterEvidence, compute_rates, update_counter_evidence
 from vantra.detection.readings.phases import CompletedPush, HoldContext, Push
+from vantra.detection.readings.sensor import MAX_READING
 from vantra.detection.updates.exact_values import add_codes, ingest_exact_values
 from vantra.experiment.lag import FloatArray, Lag
 from vantra.protocol.records import Observation, VoidReason
 
-# Larger readings are sensor error codes.
-MAX_READING = 1e18
 # After this many time constants, a trial's effect is below 1% of its size.
 LEAD_TIME_CONSTANTS = 5
 MIN_QUANTUM_RATIO = 1.5  # A finer lattice divides the quantum by at least 2.
