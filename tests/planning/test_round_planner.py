@@ -93,7 +93,7 @@ def check_fleet_limits(topology, plan):
         assert plan.start <= hold.start < hold.end <= plan.end
         overhead = loop.get_trial_seconds(settings) + loop.min_dwell_seconds + 2 * loop.compute_ramp_seconds()
         assert hold.end - hold.start + overhead <= loop.get_max_hold_seconds(settings) + TOLERANCE
-        assert all(experiments[name].train for name in hold.confirmations)
+        assert all(experiments[name].design for name in hold.confirmations)
         assert set(hold.required_loops) <= holds.keys()
     for experiment in plan.experiments:
         loop, hold = topology.loops[experiment.sender], holds[experiment.sender]

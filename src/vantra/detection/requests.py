@@ -13,6 +13,7 @@ from vantra.detection.confirmation import budget
 from vantra.detection.confirmation.aligned import offer_aligned_train
 from vantra.detection.confirmation.raw_trains import is_train_paired, shape_raw_train
 from vantra.detection.confirmation.relayed_sizes import MAX_RELATIVE_ERROR, is_sizing_exposed
+from vantra.detection.confirmation.slots import can_use_slot
 from vantra.detection.effect_review import select_step_tests
 from vantra.detection.evidence import Neighbor, Table
 from vantra.detection.ledger import Ledger, Suspect
@@ -130,11 +131,19 @@ def select_unsized_tests(ledger: Ledger) -> dict[int, Suspect]:
     return unsized
 
 
+def _estimate_size(channel: ChannelState, test: int) -> float:
+    """Return the multiple of `min_effect` for which a suspect's confirmation is sized."""
+    effect, score, failure_count = channel.tests[["effect", "score", "failure_count"]][test].item()
+    # A suspect was selected for its large estimate, which therefore exceeds its effect.
+    size = max(abs(effect) * (1 - 0.5 / score) / channel.min_effect, 0.5)
+    return float(max(size / 2**failure_count, min(size, 1.0)))
+
+
 def _request_train(ledger: Ledger, suspect: Suspect) -> tuple[Any, ...]:
     """Return the request for the shortest train that is likely to confirm a test, or to size it."""
     channel, cell_seconds = ledger.channels[suspect.channel], ledger.settings.trial_seconds
     test = channel.tests[suspect.test]
-    sender, probe, effect, _, score = test.item()[:5]
+    sender, probe = test.item()[:2]
     pair, lag = ledger.pairs[sender], channel.build_signal_model().get_lag(sender)
     min_count = count = MIN_CELL_COUNT
     if shape := channel.build_signal_model().get_shape(sender, probe):
@@ -151,9 +160,7 @@ def _request_train(ledger: Ledger, suspect: Suspect) -> tuple[Any, ...]:
         level = max(pair.attempt.level if pair.attempt else budget.compute_level(pair, grant), 1e-12)
         min_count = count_min_cells(level)
         spectrum, sampling, factor = _describe_sampling(channel)
-        # A suspect was selected for its large estimate, which therefore exceeds its effect.
-        size = max(abs(effect) * (1 - 0.5 / score) / channel.min_effect, 0.5)
-        size = max(size / 2 ** int(test["failure_count"]), min(size, 1.0))
+        size = _estimate_size(channel, suspect.test)
         gains = factor * size**2 * compute_cell_gains(spectrum, lag.time_constant, sampling) + 1e-9
         if test["is_variance"]:  # However large it is, a deviation is as noisy as its mean.
             gains = np.minimum(gains, PULSE_CELLS * cell_seconds / channel.period_seconds / 2)
@@ -212,6 +219,20 @@ def _request_grant(ledger: Ledger, suspect: Suspect) -> tuple[int, float, bool]:
     is_raw = probe in channel.model.neighbors.get(sender, Neighbor()).raw_responses
     may_borrow = budget.is_first_attempt(pair, rate) and not is_raw
     return sender, budget.compute_pool_debit(ledger.evidence, rate), may_borrow
+
+
+def _list_slot_requests(ledger: Ledger, suspects: dict[int, Suspect]) -> tuple[tuple[int, float, float], ...]:
+    """Return `DemandPayload.slot_requests`. The level is that of a started attempt, or 0."""
+    rows = []
+    for sender, (index, test) in suspects.items():
+        channel, pair = ledger.channels[index], ledger.pairs[sender]
+        is_sharp = (
+            channel.model.sensor.spread_seconds <= MAX_IGNORED_SPREAD_CELLS * ledger.settings.trial_seconds
+        )
+        may_start = budget.is_first_attempt(pair, ledger.settings.false_alarm_rate)
+        if is_sharp and (pair.attempt or may_start) and can_use_slot(channel, test):
+            rows.append((sender, _estimate_size(channel, test), pair.attempt.level if pair.attempt else 0.0))
+    return tuple(rows)
 
 
 def _compute_max_delay(channel: ChannelState) -> float:
@@ -457,6 +478,7 @@ def build_payload(ledger: Ledger) -> bytes:
         washouts=tuple(x for x in washouts if x[-1]),
         exposed_trains=tuple(x for x in unsized if is_sizing_exposed(ledger, x)),
         grants=tuple(_request_grant(ledger, x) for x in suspects.values()),
+        slot_requests=_list_slot_requests(ledger, suspects),
         paired_trains=tuple(
             x for x, y in suspects.items() if is_train_paired(ledger.channels[y.channel], y.test)
         ),

@@ -13,6 +13,7 @@ from vantra.detection.confirmation.relayed_sizes import (
     is_sizing_exposed,
     record_unsized_effects,
 )
+from vantra.detection.confirmation.slots import SlotStatus, classify_slot
 from vantra.detection.confirmation.trains import confirm_suspect
 from vantra.detection.evidence import LOOK_DTYPE, MIN_READING_COUNT, Neighbor, Segment
 from vantra.detection.former_responses import list_former_times
@@ -38,7 +39,7 @@ from vantra.detection.updates.washouts import (
 )
 from vantra.detection.washout_lengths import compute_train_washout, is_release_too_late
 from vantra.protocol.records import LeaseState, Observation, VoidReason
-from vantra.protocol.rounds import TrainDesign
+from vantra.protocol.rounds import SlotDesign, TrainDesign
 from vantra.protocol.verdicts import ReceiverState, UndecidedReason
 
 # These voids can depend on the channel's noise or on the number of drawn edges, so the trains that escape
@@ -85,6 +86,7 @@ class _HoldAnalyzer:
         self.aligned = AlignedTrains(ledger, observation, context, self.pushes, self.suspects)
         self.grants = dict(self.hold.false_alarm_grants)  # By sender id. Each is spent at most once.
         ledger.evidence.false_alarm_account.granted += math.fsum(self.grants.values())
+        self.untested_slots: list[str] = []  # The ids of the experiments that may still be tested.
         self.empty_senders: set[int] = set()
         self.measured_senders: set[int] = set()
         self.stuck_senders: dict[int, set[int]] = {}  # By channel index, those without a usable phase.
@@ -118,6 +120,7 @@ class _HoldAnalyzer:
         for sender in self.exposed_sizing_senders:
             record_unsized_effects(ledger, sender)
         self._charge_aborted_trains()
+        self._classify_slots()
         self._void_interrupted_experiments()
         self._close_attenuated_couplings()
         builder = SegmentBuilder(ledger, self.observation, self.context)
@@ -129,6 +132,9 @@ class _HoldAnalyzer:
                 )
         for experiment in self.aligned.untested:  # Relays can make any reason for that depend on the draw.
             self._charge_train(experiment.sender)
+        for experiment_id in self.untested_slots:
+            if self.voids.get(experiment_id) is not VoidReason.REQUIRED_LOOP_NOT_HELD:
+                self._charge_train(self.context.round_index.experiments[experiment_id].sender)
         for sender in (self.measured_senders | self.empty_senders) - waiting:
             pair = ledger.pairs[sender]
             pair.experiment_count += 1
@@ -159,7 +165,7 @@ class _HoldAnalyzer:
         for experiment in self.context.round_index.list_reaching_experiments(ledger.loop.id):
             sender = ledger.sender_indexes.get(experiment.sender)
             reasons = {self.observation.abort_reason, self.voids.get(experiment.id)} - {None}
-            is_planned = self.hold.start < experiment.start < self.hold.end and not experiment.train
+            is_planned = self.hold.start < experiment.start < self.hold.end and not experiment.design
             is_planned &= experiment.sender in self.hold.retested_senders
             if sender is not None and sender not in self.measured_senders and is_planned and reasons:
                 # A receiver's hold is cancelled once its sender has left, and it is not told why.
@@ -179,6 +185,17 @@ class _HoldAnalyzer:
         for experiment in self.aligned.list_unproven_trains():
             self.voids.setdefault(experiment.id, VoidReason.REQUIRED_LOOP_NOT_HELD)
             self._charge_train(experiment.sender)
+
+    def _classify_slots(self) -> None:
+        for experiment in map(self.context.round_index.experiments.__getitem__, self.hold.confirmations):
+            if experiment.slots:
+                status = classify_slot(experiment, experiment.slots, self.observation, self.context)
+                if status is SlotStatus.TESTABLE:
+                    self.untested_slots.append(experiment.id)
+                elif status is SlotStatus.FORFEITED:
+                    self._charge_train(experiment.sender)
+                else:
+                    self.voids.setdefault(experiment.id, VoidReason.REQUIRED_LOOP_NOT_HELD)
 
     def _charge_train(self, sender_id: str) -> None:
         ledger, sender = self.ledger, self.ledger.sender_indexes.get(sender_id, -1)
@@ -351,10 +368,13 @@ class _HoldAnalyzer:
 
     def _confirm_suspects(self, index: int, validated: ValidatedSegment) -> None:
         ledger, channel, segment = self.ledger, self.ledger.channels[index], validated.segment
+        confirmed, ended = list[int](), list[Suspect]()
         for look, push in enumerate(validated.pushes if self.hold.confirmations else ()):
             sender, probe, is_valid = np.frombuffer(segment.looks, LOOK_DTYPE)[look].item()
-            suspect, train, pair = self.suspects.get(sender), push.experiment.train, ledger.pairs[sender]
+            suspect, train, pair = self.suspects.get(sender), push.experiment.design, ledger.pairs[sender]
             if not (is_valid and suspect and train and push.experiment.id in self.hold.confirmations):
+                continue
+            if push.experiment.slots and push.experiment.id not in self.untested_slots:
                 continue
             if suspect.channel != index or channel.tests["probe"][suspect.test] != probe:
                 continue
@@ -374,11 +394,12 @@ class _HoldAnalyzer:
             if pair.attempt and (pair.attempt.channel, pair.attempt.probe) == (index, probe):
                 unheld.update(pair.attempt.unheld_loops)
             readings, grant = self._cut_later_trains(validated, train), self.grants.pop(pair.sender, 0.0)
+            self.untested_slots = [x for x in self.untested_slots if x != push.experiment.id]
             log_ratios = self.aligned.take_log_ratios(push.experiment.id)
             if result := confirm_suspect(ledger, suspect, readings, look, push, train, grant, log_ratios):
                 earlier = pair.unheld_loops if len(result[1]) > 1 else ()  # Of the attempt's other trains.
                 pair.unheld_loops = sorted({*earlier, *unheld, *self._list_unavailable_loops(channel)})
-                channel.model.neighbors.setdefault(sender, Neighbor()).is_confirmed = True
+                confirmed.append(sender)
                 self.decisions.add_coupling(suspect, *result)
             if log_ratios is not None and pair.needs_held_relays:
                 channel.discard_exposed_looks(sender, [segment])
@@ -386,7 +407,12 @@ class _HoldAnalyzer:
                 pair.attempt.unheld_loops = sorted(unheld)
             else:
                 del self.suspects[sender]
-                self._discard_refuted_looks(channel, suspect)
+                ended.append(suspect)
+        # One result may depend on the slots of the other suspects, so the model changes only after all tests.
+        for sender in confirmed:
+            channel.model.neighbors.setdefault(sender, Neighbor()).is_confirmed = True
+        for suspect in ended:
+            self._discard_refuted_looks(channel, suspect)
 
     def _discard_refuted_looks(self, channel: ChannelState, suspect: Suspect) -> None:
         """Measure a sender again if trains keep failing, as its looks then show something else.
@@ -414,16 +440,18 @@ class _HoldAnalyzer:
         noise = channel.model.noise
         noise.spectrum_count, noise.fitted_count = 0, 0
 
-    def _cut_later_trains(self, validated: ValidatedSegment, train: TrainDesign) -> Segment:
+    def _cut_later_trains(self, validated: ValidatedSegment, train: TrainDesign | SlotDesign) -> Segment:
         """The level of a later train must not depend on its own draw, so its readings are left out."""
         experiments = map(self.context.round_index.experiments.__getitem__, self.hold.confirmations)
         reaching_ids = {push.experiment.id for push in validated.pushes}
-        starts = (x.train.start for x in experiments if x.train and x.id in reaching_ids)
+        starts = (x.design.start for x in experiments if x.design and x.id in reaching_ids)
         end = min((start for start in starts if start > train.start), default=math.inf)
         segment = validated.segment
         return segment.select_readings(segment.get_readings()[0] < end - segment.start)
 
-    def _list_unheld_loops(self, channel: ChannelState, push: CompletedPush, train: TrainDesign) -> set[str]:
+    def _list_unheld_loops(
+        self, channel: ChannelState, push: CompletedPush, train: TrainDesign | SlotDesign
+    ) -> set[str]:
         """Return the plan's available loops that reach `channel` and did not hold throughout `train`."""
         ledger, holds = self.ledger, self.context.reported_holds
         train_end = train.end + ledger.settings.trial_seconds / 2

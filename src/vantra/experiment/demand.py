@@ -106,6 +106,8 @@ class DemandPayload(msgspec.Struct, frozen=True, array_like=True, gc=False):
     # A suspect's sender whose bystanders may align their trials, the nats that each cell of such a train
     # yields, and its level without a loan.
     aligned_trains: tuple[tuple[int, float, float], ...] = ()
+    # A suspect's sender whose train a slot can replace, its effect over `min_effect`, and its level.
+    slot_requests: tuple[tuple[int, float, float], ...] = ()
 
 
 _PAYLOAD_DECODER = msgspec.msgpack.Decoder(DemandPayload)

@@ -21,6 +21,8 @@ MAX_CELL_COUNT = 64
 CONFIRMATION_MARGIN = 1.5
 # A train has enough cells for this many schedules to lie above the threshold.
 MIN_TAIL_SCHEDULES = 4
+# A train or a slot spends the share of its level that equals its estimated power, up to this bound.
+MAX_SPENT_SHARE = 0.85
 
 
 def count_schedules(cell_count: int) -> int:

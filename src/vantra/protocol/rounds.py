@@ -72,6 +72,20 @@ class TrainDesign(msgspec.Struct, frozen=True, array_like=True):
         return self.start + self.cell_count * self.cell_seconds
 
 
+class SlotDesign(msgspec.Struct, frozen=True, array_like=True):
+    """The distribution of an interleaved pass: each of its experiments has one pulse, in a random slot."""
+
+    start: float
+    slot_seconds: float  # A pulse, and a neutral phase after it.
+    pulse_seconds: float
+    slot_count: int
+    sham_slots: tuple[int, ...] = ()  # Those that no experiment drew.
+
+    @property
+    def end(self) -> float:
+        return self.start + (self.slot_count - 1) * self.slot_seconds + self.pulse_seconds
+
+
 class Experiment(msgspec.Struct, frozen=True, array_like=True):
     """One sender under one token. Its pulses are ordered, with neutral phases around each.
 
@@ -91,6 +105,7 @@ class Experiment(msgspec.Struct, frozen=True, array_like=True):
     push_values: tuple[dict[str, float], ...] = ()
     is_sustained: bool = False  # In a diagnosis, its last pulse is as long as the hold cap allows.
     aligned_loops: tuple[str, ...] = ()  # Bystanders of its train that align their trials instead of holding.
+    slots: SlotDesign | None = None  # Instead of `train`. The lease spans only the pulse.
 
     def compute_pulse_values(self, loop: Loop) -> list[dict[str, float]]:
         """Return all parameters of each pulse, or nothing if `loop` does not allow one of the pulses."""
@@ -118,6 +133,11 @@ class Experiment(msgspec.Struct, frozen=True, array_like=True):
         return self.pulses[-1].end
 
     @property
+    def design(self) -> TrainDesign | SlotDesign | None:
+        """The distribution from which the pulses were drawn; None for a screening experiment."""
+        return self.train or self.slots
+
+    @property
     def lease_start(self) -> float:
         """A train's lease spans all of its cells, or faults would spare the compact schedules (P6)."""
         return self.train.start if self.train else self.start
@@ -138,7 +158,7 @@ class Hold(msgspec.Struct, frozen=True, array_like=True):
     loop: str
     start: float
     end: float
-    # Experiments whose trains this loop tests for a coupled verdict, fixed before the draw.
+    # Experiments whose trains or slots this loop tests for a coupled verdict, fixed before the draw.
     confirmations: tuple[str, ...] = ()
     # Loops whose reported holds the detector needs for those tests.
     required_loops: tuple[str, ...] = ()

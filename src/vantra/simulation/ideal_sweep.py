@@ -221,4 +221,4 @@ class NullConfirmationSweep(IdealSweep):
     """
 
     def list_applied_pulses(self, experiment: Experiment) -> Sequence[Pulse]:
-        return () if experiment.train else experiment.pulses
+        return () if experiment.design else experiment.pulses

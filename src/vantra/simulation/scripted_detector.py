@@ -162,7 +162,7 @@ class _ScriptedHold:
 
     def _is_confirmation(self, channel: ChannelState, push: CompletedPush) -> bool:
         """Return whether `push` is a train for this receiver, throughout which every possible relay held."""
-        train, holds = push.experiment.train, self._context.reported_holds
+        train, holds = push.experiment.design, self._context.reported_holds
         if not (train and push.experiment.id in self._hold.confirmations):
             return False
         pairs, exempt = self._ledger.pairs, {push.sender, *self._hold.unavailable_loops}

@@ -16,15 +16,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from vantra.experiment.lag import FloatArray
-from vantra.experiment.trains import count_schedules, draw_schedules, list_schedules
+from vantra.experiment.trains import MAX_SPENT_SHARE, count_schedules, draw_schedules, list_schedules
 
 # Schedules expected above the threshold; fewer would make the threshold itself noisy.
 TAIL_SCHEDULE_COUNT = 16
 MIN_SCHEDULE_COUNT = 200
 MAX_ENUMERATED_COUNT = 1000
 MAX_SCHEDULE_COUNT = 40_000
-# A train spends the share of its level that equals its estimated power, up to this bound.
-MAX_SPENT_SHARE = 0.85
 MAX_CARRIED_LEVEL = 0.6
 # The best schedule is taken to leave at least this fraction of the squared readings unexplained.
 MIN_RESIDUAL_FRACTION = 0.02
@@ -107,15 +105,22 @@ def evaluate_edges(
     level: float,
     rng: np.random.Generator,
     train_count: int = 1,
+    *,
+    alternatives: NDArray[np.bool_] | None = None,
 ) -> EdgeResult:
     """Test for a rise with the sign of the expected `effect`, and an opposite fall.
 
-    `train_count` counts this train and the earlier ones whose evidence `level` carries.
+    `train_count` counts this train and the earlier ones whose evidence `level` carries. `alternatives`
+    are all other schedules, each as likely as `schedule`. By default they are those of a train.
 
     If `steps` and `effect` are independent of `schedule`, the probability of a detection plus the mean
     of `next_level` is at most `level`. So is the probability of a detection by any of the later trains.
     """
-    schedules = _list_alternatives(schedule, level, rng)
+    schedules = (
+        _list_alternatives(schedule, level, rng)
+        if alternatives is None
+        else np.vstack([schedule, alternatives])
+    )
     count = len(schedules)
     rises, falls, errors = compute_edges(schedules, steps)
     sign = math.copysign(1.0, effect)

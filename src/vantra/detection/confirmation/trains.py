@@ -15,6 +15,7 @@ from scipy.ndimage import median_filter
 
 from vantra.detection.channel import VISIBLE_SCORE, ChannelState
 from vantra.detection.confirmation import aligned, budget, cfar
+from vantra.detection.confirmation.draws import Draw, describe_draw
 from vantra.detection.confirmation.raw_trains import select_raw_train
 from vantra.detection.evidence import EXPLORER_DTYPE, LOOK_DTYPE, Segment
 from vantra.detection.ledger import Ledger, Suspect
@@ -27,8 +28,7 @@ from vantra.detection.model.survey import build_survey_columns
 from vantra.detection.readings.phases import CompletedPush
 from vantra.detection.readings.sensor import BLOCK_LENGTH
 from vantra.experiment.lag import FloatArray
-from vantra.experiment.trains import recover_schedule
-from vantra.protocol.rounds import TrainDesign
+from vantra.protocol.rounds import SlotDesign, TrainDesign
 from vantra.protocol.verdicts import EvidenceTrace
 
 # An attempt fails when its level falls to this fraction of the initial one.
@@ -57,13 +57,14 @@ def _replace_columns(
 
 
 def _fit_without_draw(
-    channel: ChannelState, segment: Segment, look: int, test: int, boundaries: FloatArray
+    channel: ChannelState, segment: Segment, look: int, test: int, draw: Draw
 ) -> tuple[SegmentFit, FloatArray] | None:
-    """Return a fit of everything but the train, and the response to a step at each of its `boundaries`.
+    """Return a fit of everything but the train, and the response to a step at each of its boundaries.
 
     For a probe with its own shape, the steps are at the readings instead.
     """
     sender, probe, effect = channel.tests[test].item()[:3]
+    boundaries = draw.boundaries - segment.start
     explorers, model = np.frombuffer(segment.explorers, EXPLORER_DTYPE), channel.build_signal_model()
     # A covariate can react to the draw, so only loops that the verdict names as possible relays are
     # subtracted. If their parameters follow the draw and explain the response, nothing is left to detect.
@@ -74,7 +75,7 @@ def _fit_without_draw(
     steps = model.get_lag(sender).compute_step_responses(design.times, boundaries).T
     if model.own_shape and model.get_lag(sender) == model.own_lag:
         steps = model.own_shape.compute_values(design.times[:, None] - boundaries)
-    cells = steps[:, :-1] - steps[:, 1:]
+    cells = (steps[:, :-1] - steps[:, 1:])[:, draw.is_candidate]
     if model.get_shape(sender, probe):  # Its response may change at any later reading.
         is_later = design.times > boundaries[0]
         steps, cells = np.tri(len(is_later))[:, is_later], np.eye(len(is_later))[:, is_later]
@@ -206,24 +207,25 @@ def confirm_suspect(
     segment: Segment,
     look: int,
     push: CompletedPush,
-    train: TrainDesign,
+    design: TrainDesign | SlotDesign,
     grant: float,
     log_ratios: FloatArray | None = None,
 ) -> tuple[cfar.EdgeResult, list[EvidenceTrace]] | None:
-    """Spend the pair's level on one train. Return the edges and the attempt's traces if it is a detection.
+    """Spend the pair's level on one train or slot. Return the edges and the attempt's traces of a detection.
 
     A new attempt spends `grant`. An aligned train has `log_ratios`, which replace the ranking of schedules.
     """
     channel, evidence = ledger.channels[suspect.channel], ledger.evidence
     sender, probe, effect = channel.tests[suspect.test].item()[:3]
-    boundaries, pair = push.possible_edges.mean(axis=1) - segment.start, ledger.pairs[sender]
-    if not (result := _fit_without_draw(channel, segment, look, suspect.test, boundaries)):
+    draw = describe_draw(push, design)
+    schedule, boundaries, pair = draw.schedule, draw.boundaries - segment.start, ledger.pairs[sender]
+    if not (result := _fit_without_draw(channel, segment, look, suspect.test, draw)):
         if log_ratios is not None:  # Through relays, the usable readings can depend on the draw.
             budget.charge_aborted_train(evidence, pair, ledger.settings.false_alarm_rate, grant)
         return None
     (fit, steps), is_variance = result, bool(channel.tests["is_variance"][suspect.test])
     raw_train = select_raw_train(channel, segment, (sender, probe), boundaries)
-    if raw_train is None and train.opposite_probe_index is not None:
+    if raw_train is None and isinstance(design, TrainDesign) and design.opposite_probe_index is not None:
         return None  # The model's terms for the opposite probe depend on the draw.
     attempt, pair.attempt = pair.attempt, None
     if attempt is None or (attempt.channel, attempt.probe) != (suspect.channel, probe):
@@ -234,14 +236,15 @@ def confirm_suspect(
     first, last = fit.design.times.searchsorted([boundaries[0], math.inf if shape else end])
     window, scale = slice(max(first - 2, 0), last + 2), fit.design.scale
     rng = np.random.default_rng([push.token, zlib.crc32(ledger.loop.id.encode())])
-    schedule = recover_schedule(train, push.experiment.pulses)
     equations = _measure_steps(fit, steps, window, _transform_readings(channel, fit, suspect.test))
     if shape:
         equations = equations._replace(compute_changes=_bind_shape(fit, look, shape, boundaries))
     tested, train_count = raw_train.measure_steps(scale) if raw_train else equations, len(attempt.traces) + 1
     if log_ratios is None:
         size = attempt.sign * abs(effect) / scale
-        edges = cfar.evaluate_edges(schedule, tested, size, attempt.level, rng, train_count)
+        edges = cfar.evaluate_edges(
+            schedule, tested, size, attempt.level, rng, train_count, alternatives=draw.alternatives
+        )
     else:
         pair.needs_held_relays |= aligned.has_late_response(
             schedule, tested, channel.model.noise.placebo_factor
@@ -250,7 +253,12 @@ def confirm_suspect(
             schedule, tested, log_ratios, attempt.sign, attempt.level, train_count, pair.needs_held_relays
         )
     response = steps @ equations.compute_changes(schedule[None])[0] * (not is_variance)
-    trace = _build_trace(ledger, channel, push, fit, response, window)
+    shown = window
+    if isinstance(design, SlotDesign):  # Most of its window has the pulses of other senders.
+        edges_seconds = push.edges[0] - segment.start + (0.0, end - boundaries[-1])
+        first, last = fit.design.times.searchsorted(edges_seconds)
+        shown = slice(max(first - 2, 0), last + 2)
+    trace = _build_trace(ledger, channel, push, fit, response, shown)
     if raw_train:
         trace = raw_train.replace_readings(trace, schedule, scale * (edges.rise - edges.fall) / 2)
     attempt.traces.append(trace)

@@ -63,7 +63,7 @@ class CompletedPush(Push, frozen=True):
     token: int
     sender_hold: tuple[float, float]  # Empty if the sender has not reported it.
     edges: FloatArray  # The (start, end) of each pulse: the midpoints of the reported bounds.
-    # The (earliest, latest) time of each edge. A train has one per cell boundary, whatever was drawn.
+    # The (earliest, latest) time of each edge. A train or a pass has those of all cells or slots.
     possible_edges: FloatArray
     # For each pulse, a half-open interval that contains only the times of readings certainly taken during it.
     reading_intervals: list[tuple[float, float]]
@@ -84,10 +84,14 @@ def _compute_edges(lease: Lease, experiment: Experiment) -> tuple[FloatArray, Fl
     bounds = np.array([msgspec.structs.astuple(pulse) for pulse in lease.pulses], float).reshape(-1, 2)
     edges = (bounds[:, 0] + bounds[:, 1]).reshape(-1, 2) / 2
     if train := experiment.train:
-        offsets = bounds - [[time] for pulse in experiment.pulses for time in (pulse.start, pulse.end)]
         boundaries = train.start + train.cell_seconds * np.arange(train.cell_count + 1)
-        bounds = boundaries[:, None] + [offsets.min(), offsets.max()]
-    return edges, bounds
+    elif slots := experiment.slots:
+        starts = slots.start + slots.slot_seconds * np.arange(slots.slot_count)
+        boundaries = np.column_stack([starts, starts + slots.pulse_seconds]).ravel()
+    else:
+        return edges, bounds
+    offsets = bounds - [[time] for pulse in experiment.pulses for time in (pulse.start, pulse.end)]
+    return edges, boundaries[:, None] + [offsets.min(), offsets.max()]
 
 
 def _list_applied_values(lease: Lease, experiment: Experiment) -> tuple[dict[str, float], ...]:
@@ -193,7 +197,8 @@ def is_long_enough(push: CompletedPush, trial_seconds: float) -> bool:
 
 def is_contaminated(push: Push, channel_pushes: Sequence[Push], margin: float = 0.0) -> bool:
     """Return whether another push reached the channel within `margin` of `push`."""
-    start, end = push.get_window()
+    is_slot = isinstance(push, CompletedPush) and push.experiment.slots  # Its pass has other pushes.
+    start, end = (push.start, push.end) if is_slot else push.get_window()
     start, end = start - margin, end + margin
     return any(other.start < end and start < other.end for other in channel_pushes if other is not push)
 

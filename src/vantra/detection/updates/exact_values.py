@@ -58,7 +58,7 @@ def _describe_causes(
 
 
 def _list_possible_pulses(push: CompletedPush) -> FloatArray:
-    if not push.experiment.train:
+    if not push.experiment.design:
         return push.edges
     boundaries = push.possible_edges.mean(axis=1)
     return np.column_stack([boundaries[:-1], boundaries[1:]])

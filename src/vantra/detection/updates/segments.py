@@ -66,7 +66,7 @@ def _mark_guard_cells(
     is_ambiguous = (times >= earliest) & (times <= latest) & (latest - earliest >= lag.time_constant / 2)
     is_guard = np.asarray(is_ambiguous.any(axis=0))
     for push in pushes if lag.delay else ():
-        if isinstance(push, CompletedPush) and push.experiment.train:
+        if isinstance(push, CompletedPush) and push.experiment.design:
             # Each cell boundary is a possible edge, so an estimated delay can align one with every reading.
             first, last = push.possible_edges[0, 0], push.possible_edges[-1, 1]
             is_inside = (times + errors >= first + lag.delay) & (times - errors <= last + lag.delay)

@@ -265,6 +265,8 @@ class RoundDemand:
         )  # By pair.
         self._grants = np.zeros(len(fleet.senders.values), np.float32)  # By pair.
         self.alignment_offers: dict[tuple[int, int], tuple[float, float]] = {}  # By receiver and sender.
+        # By receiver and sender; see `DemandPayload.slot_requests`.
+        self.slot_requests: dict[tuple[int, int], tuple[float, float]] = {}
         self.is_unscreened = np.zeros(len(fleet.channel_loops), bool)  # By channel.
         for index, loop_id in enumerate(fleet.loop_ids):
             summary = request.demands.get(loop_id)
@@ -289,6 +291,9 @@ class RoundDemand:
                     for sender, grant, may_borrow in payload.grants:
                         pair = fleet.senders.offsets[index] + sender
                         self._grants[pair], self._may_borrow[pair] = grant, may_borrow
+                    for sender, size, level in payload.slot_requests:
+                        loop = int(fleet.senders.values[fleet.senders.offsets[index] + sender])
+                        self.slot_requests[index, loop] = size, level
                     for sender in payload.exposed_trains:
                         self._is_exposed[fleet.senders.offsets[index] + sender] = True
                     for sender in payload.paired_trains:

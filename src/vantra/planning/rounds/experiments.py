@@ -61,7 +61,7 @@ def build_experiments(
     cell_seconds, selected = fleet.cell_seconds, np.array(list(experiment_ids))
     free_indexes = iterate_free_indexes(fleet.settings, request.blocked_resources)
     free_cells = dict.fromkeys(islice(free_indexes, len(selected)), 0)  # By concurrency index.
-    experiments = []
+    experiments, leader_indexes = [], dict[int, int | None]()  # The slots of a pass share an index.
     blocks: dict[int, list[list[int]]] = {job: [] for job in experiment_ids}
     table = np.column_stack([jobs.block_jobs, jobs.blocks.lengths, *jobs.blocks])
     for job, *block in table[
@@ -71,6 +71,7 @@ def build_experiments(
     shapes = (x[selected] for x in (starts, jobs.senders, jobs.lead_cells, jobs.lengths, jobs.part_counts))
     for job, cell, sender, lead, length, part_count in np.column_stack([selected, *shapes]).tolist():
         concurrency_index = min(free_cells, key=free_cells.__getitem__, default=None)
+        concurrency_index = leader_indexes.setdefault(jobs.leaders[job], concurrency_index)
         if concurrency_index is not None:
             free_cells[concurrency_index] = cell + length
         loop_id = fleet.loop_ids[sender]
@@ -88,6 +89,7 @@ def _shift_experiment(experiment: Experiment, seconds: float) -> Experiment:
         experiment,
         pulses=tuple(Pulse(p.start + seconds, p.end + seconds, p.probe_index) for p in experiment.pulses),
         train=experiment.train and replace(experiment.train, start=experiment.train.start + seconds),
+        slots=experiment.slots and replace(experiment.slots, start=experiment.slots.start + seconds),
     )
 
 

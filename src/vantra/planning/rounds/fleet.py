@@ -33,6 +33,7 @@ class FleetArrays:
         self.largest_member_counts = reduce_groups(  # By loop, over its locks.
             np.maximum, members, self.member_counts[member_locks], np.zeros(len(loops), np.int64)
         )
+        self.members_by_lock = group_values(member_locks, members, len(self.lock_indexes))
         can_push = np.array([bool(loop.parameters) for loop in loops], bool)[members]
         self.senders_by_lock = group_values(member_locks[can_push], members[can_push], len(self.lock_indexes))
         senders = [topology.list_senders(loop.id) for loop in loops]

@@ -51,7 +51,7 @@ class FutilityTracker:
             for receiver in topology.receivers_by_resource[resource]
             if receiver in remaining_loops and receiver != sender
         )
-        if experiment.train is None:
+        if experiment.design is None:
             return any(holds)
         return any(
             experiment.id in hold.confirmations

@@ -70,6 +70,10 @@ class Jobs(NamedTuple):
     part_counts: IntArray  # Equal experiments that share the job's length and pulses.
     blocks: Blocks
     block_jobs: IntArray
+    # The slots of an interleaved pass are scheduled as one job, their leader. Any other job is its own.
+    leaders: IntArray
+    slot_counts: IntArray  # Of its pass, with the shams; else 0.
+    length_ratios: FloatArray  # Of the trains that its pass replaces, to that pass; else 1.
 
 
 def compute_settling_cells(demand: RoundDemand, requests: Requests) -> IntArray:
@@ -323,5 +327,8 @@ def shape_jobs(
         part_counts,
         blocks,
         block_jobs,
+        np.arange(len(starts)),
+        np.zeros(len(starts), np.int64),
+        np.ones(len(starts)),
     )
     return jobs, block_jobs[request_blocks]

@@ -131,6 +131,16 @@ def _merge_participants(fleet: FleetArrays, demand: RoundDemand, parts: list[Par
     return merged.select_rows(np.sort(np.lexsort((first_rows, jobs))[ranks < fleet.held_limit]))
 
 
+def merge_passes(fleet: FleetArrays, demand: RoundDemand, jobs: Jobs, rows: Participants) -> Participants:
+    """Return the sorted `rows` with those of each pass under its leader."""
+    if not (is_slot := jobs.slot_counts[rows.jobs] > 0).any():
+        return rows
+    slots = rows.select_rows(is_slot)
+    slots = _merge_participants(fleet, demand, [slots._replace(jobs=jobs.leaders[slots.jobs])])
+    rows = Participants._make(map(np.concatenate, zip(rows.select_rows(~is_slot), slots, strict=True)))
+    return rows.select_rows(np.argsort(rows.jobs, kind="stable"))
+
+
 def _find_sender_rules(requests: Requests, request_jobs: IntArray, job_count: int) -> NDArray[np.uint8]:
     """Return each job's first rule. A washout prolongs all jobs of its sender, so its rule has precedence."""
     last = np.iinfo(np.uint8).max

@@ -21,7 +21,8 @@ from vantra.planning.rounds.false_alarms import lend_budget, list_grants
 from vantra.planning.rounds.fleet import FleetArrays
 from vantra.planning.rounds.groups import group_requests, select_due_requests
 from vantra.planning.rounds.held_limit import mark_fitting_requests
-from vantra.planning.rounds.jobs import shape_jobs
+from vantra.planning.rounds.jobs import Jobs, shape_jobs
+from vantra.planning.rounds.passes import draw_passes, interleave_trains
 from vantra.planning.rounds.problem import build_problem
 from vantra.planning.rounds.rationing import ration_requests
 from vantra.planning.rounds.request import LoopConstraint, RoundRequest
@@ -32,10 +33,10 @@ from vantra.protocol.rounds import Hold, RoundPlan
 __all__ = ["LoopConstraint", "RoundPlanner", "RoundRequest", "compile_planner", "shift_round"]
 
 
-def _find_main_resources(requests: Requests, request_jobs: IntArray) -> IntArray:
+def _find_main_resources(requests: Requests, request_jobs: IntArray, jobs: Jobs) -> IntArray:
     """Return the resource of each job whose requests all have the same one, else -1."""
     highest = reduce_groups(
-        np.maximum, request_jobs, requests.resources, np.zeros(request_jobs.max() + 1, np.int64)
+        np.maximum, request_jobs, requests.resources, np.zeros(len(jobs.senders), np.int64)
     )
     return np.where(
         reduce_groups(np.minimum, request_jobs, requests.resources, highest) == highest, highest, -1
@@ -74,14 +75,19 @@ class RoundPlanner:
         )
         jobs, request_jobs = shape_jobs(fleet, demand, requests, group_requests(fleet, demand, requests))
         requests = exclude_widened_trains(requests, request_jobs, jobs)
-        problem = build_problem(fleet, demand, requests, request_jobs, jobs)
-        if problem is None:
+        funds = request.false_alarm_funds
+        requests, request_jobs = interleave_trains(fleet, demand, funds, requests, request_jobs, jobs)
+        if (result := build_problem(fleet, demand, requests, request_jobs, jobs)) is None:
             return None
+        problem, feasible_jobs = result
         free_indexes = iterate_free_indexes(fleet.settings, request.blocked_resources)
         if free_count := len(list(islice(free_indexes, len(jobs.senders)))):
             problem = problem._replace(push_limit=free_count)
-        schedule = search_schedule(problem, _find_main_resources(requests, request_jobs), rng)
-        del problem
+        schedule = search_schedule(problem, _find_main_resources(requests, request_jobs, jobs), rng)
+        del problem, result
+        starts = np.full(len(jobs.senders), UNSCHEDULED)
+        starts[feasible_jobs] = schedule.starts[jobs.leaders[feasible_jobs]]
+        schedule = schedule._replace(starts=starts)
         is_selected = schedule.starts != UNSCHEDULED
         is_served = is_selected[request_jobs]
         requests, request_jobs = requests.select_rows(is_served), request_jobs[is_served]
@@ -91,7 +97,7 @@ class RoundPlanner:
         origin = float(np.ceil((demand.ready_at[loops] - times[:, 0]).max()))
         times = origin + times - np.outer(fleet.phase_seconds[loops], [1, 0])
 
-        # The holds are fixed here, before any train is drawn.
+        # The holds are fixed here, before any train or slot is drawn.
         experiment_ids = assign_experiment_ids(request.round_id, jobs, schedule.starts)
         confirmations, required_loops = self._list_confirmations(
             experiment_ids, demand, requests, request_jobs, hold_cells[:, 0] != NO_HOLD
@@ -118,6 +124,7 @@ class RoundPlanner:
         experiments = build_experiments(
             fleet, request, jobs, experiment_ids, schedule.starts, origin, rng, aligned_loops
         )
+        experiments = draw_passes(fleet, jobs, experiment_ids, experiments, rng)
         seconds = attribute_held_time(fleet, demand, requests, request_jobs, jobs, schedule)
         start, end = float(times.min()), float(times.max())
         return RoundPlan(request.round_id, request.sweep_id, start, end, holds, experiments, seconds)

@@ -10,11 +10,12 @@ from vantra.planning.rounds.arrays import (
     group_values,
     reduce_groups,
     round_up,
+    sort_distinct,
 )
 from vantra.planning.rounds.demand import MAX_ROUND_CELLS, Requests, RoundDemand
 from vantra.planning.rounds.fleet import CROWDED_MEMBER_COUNT, FleetArrays
 from vantra.planning.rounds.jobs import FAULTY_ROUND_CELLS, MAX_PLAIN_VOID_FRACTION, Jobs
-from vantra.planning.rounds.participants import Participants, list_participants
+from vantra.planning.rounds.participants import Participants, list_participants, merge_passes
 from vantra.planning.rounds.schedule import HOLD_OVERHEAD, Problem
 from vantra.planning.rounds.urgency import compute_urgencies
 
@@ -44,7 +45,7 @@ def _list_quiet_resources(
     ratios = np.where(requests.is_first[rows], FIRST_COLLISION_COST, COLLISION_COST)
     ratios /= np.bincount(jobs.block_jobs)[request_jobs[rows]]
     # A lost window also forfeits its share of the job's value, or a job that serves nobody could pay off.
-    shares = (values / np.bincount(request_jobs))[request_jobs[rows]]
+    shares = (values / np.bincount(request_jobs, minlength=len(values)).clip(min=1))[request_jobs[rows]]
     # Whole numbers add and subtract without rounding errors.
     costs = np.ceil(np.bincount(inverse, np.maximum(ratios * jobs.lengths[request_jobs[rows]], 1.5 * shares)))
     is_other = ~np.isin(keys, lock_keys)
@@ -79,20 +80,24 @@ def _compute_start_ranges(
 
 def build_problem(
     fleet: FleetArrays, demand: RoundDemand, requests: Requests, request_jobs: IntArray, jobs: Jobs
-) -> Problem | None:
-    """Return the scheduling problem, or None if no job is feasible."""
+) -> tuple[Problem, IntArray] | None:
+    """Return the scheduling problem and the feasible jobs, or None if there are none."""
     job_count, loop_count, lock_count = len(jobs.senders), len(fleet.loop_ids), len(fleet.lock_indexes)
     batches = (
         list_participants(fleet, demand, *batch, jobs) for batch in requests.iterate_batches(request_jobs)
     )
     participants = Participants._make(map(np.concatenate, zip(*batches, strict=True)))
-    job_indexes, loops, befores, afters = participants
+    feasible_jobs = np.flatnonzero(np.bincount(participants.jobs))
+    job_indexes, loops, befores, afters = participants = merge_passes(fleet, demand, jobs, participants)
     if not len(loops):
         return None
     costs = np.asarray(np.bincount(job_indexes, befores + afters + HOLD_OVERHEAD, job_count), float)
     lock_jobs, locks = gather_rows(fleet.locks, jobs.senders)
-    lock_keys = lock_jobs * lock_count + locks
-    urgencies = compute_urgencies(fleet, demand, requests, request_jobs, jobs, costs)
+    lock_keys = sort_distinct(jobs.leaders[lock_jobs] * lock_count + locks)
+    lock_jobs, locks = np.divmod(lock_keys, lock_count)
+    request_jobs = jobs.leaders[request_jobs]
+    jobs = jobs._replace(lengths=jobs.lengths * (jobs.leaders == np.arange(job_count)))
+    urgencies = jobs.length_ratios * compute_urgencies(fleet, demand, requests, request_jobs, jobs, costs)
     is_uncrowded = fleet.largest_member_counts[jobs.senders] <= CROWDED_MEMBER_COUNT
     is_first = np.bincount(request_jobs, requests.is_first, job_count) > 1
     is_sparse = is_first[is_uncrowded | ~is_uncrowded.any()].mean() <= SPARSE_ROUND_FRACTION
@@ -105,7 +110,7 @@ def build_problem(
         fleet, requests, request_jobs, jobs, lock_keys, costs + urgencies
     )
     order = np.argsort(loops, kind="stable")
-    return Problem(
+    problem = Problem(
         lengths=jobs.lengths + demand.guardrail_gap_cells[jobs.senders],
         earliest_starts=earliest_starts,
         latest_starts=latest_starts,
@@ -125,3 +130,4 @@ def build_problem(
         held_limit=fleet.held_limit,
         push_limit=fleet.settings.max_concurrent_pushes or job_count,
     )
+    return problem, feasible_jobs
