@@ -36,7 +36,10 @@ HoursOption = Annotated[
     typer.Option(metavar="HH:MM/HH:MM", help="Measure only then, in the schedule's time zone. Repeatable."),
 ]
 ActiveSweepArgument = Annotated[
-    int | None, typer.Argument(metavar="[ID]", min=1, help="Fail unless this is the active sweep.")
+    int | None,
+    typer.Argument(
+        metavar="[ID]", min=1, help="The active sweep, or a diagnosis beside it. Any other fails."
+    ),
 ]
 
 
@@ -82,6 +85,9 @@ def _print_status(status: dict[str, Any]) -> None:
         )
     if sweep:
         _print_obstacles(sweep)
+    if diagnosis := status.get("side_diagnosis"):
+        print()
+        print_fields(_describe_sweep(diagnosis))
     if pending := status.get("pending_changes"):
         print_pending_changes(pending["items"], pending["count"])
     if faults := status.get("misbehaving_loops"):
@@ -275,7 +281,7 @@ async def show_sweep(
         try:
             sweep = await _wait_until_finished(session, sweep)
         except asyncio.CancelledError:  # Ctrl-C.
-            print(f"\nSweep {sweep_id} continues. To end it: vantra sweep cancel", file=sys.stderr)
+            print(f"\nSweep {sweep_id} continues. To end it: vantra sweep cancel {sweep_id}", file=sys.stderr)
             raise
     session.print_result(sweep, _print_sweep)
     if wait and sweep["state"] != "completed":

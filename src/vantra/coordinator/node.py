@@ -21,6 +21,7 @@ from vantra.coordinator.fleet_registry import FleetRegistry
 from vantra.coordinator.full_store import free_space_periodically
 from vantra.coordinator.investigations.runner import run_investigations
 from vantra.coordinator.investigations.service import InvestigationService
+from vantra.coordinator.investigations.side_diagnosis import SideDiagnosisRunner
 from vantra.coordinator.maintenance import Maintenance
 from vantra.coordinator.maps.reader import MapReader
 from vantra.coordinator.maps.snapshots import MapSnapshots
@@ -60,12 +61,14 @@ from vantra.coordinator.sessions.placement import PlacementPublisher
 from vantra.coordinator.sessions.routing import AgentRouter
 from vantra.coordinator.sessions.session import SessionServices
 from vantra.coordinator.statistics import Statistics
+from vantra.coordinator.sweeps.context import run_until_first_returns
 from vantra.coordinator.sweeps.driver import SweepDriver
 from vantra.coordinator.sweeps.opening import share_sweep_opening
 from vantra.coordinator.sweeps.operations import SweepService
 from vantra.coordinator.sweeps.owner import own_partitions
 from vantra.coordinator.sweeps.policy_updates import PolicyUpdates
 from vantra.coordinator.sweeps.receiver_changes import ReceiverChanges
+from vantra.coordinator.sweeps.rounds import SweepRounds
 from vantra.coordinator.tasks import RequestTasks, RunBlocking, run_inline, supervise_job
 from vantra.coordinator.timing import CoordinatorTiming
 from vantra.protocol.messages import CoordinatorMessage
@@ -404,9 +407,14 @@ class Coordinator:
         return DiagnosisWork(self, self.diagnoses, amplitudes, fence)
 
     async def drive_sweeps(self, leadership: Leadership) -> None:
-        run_priority_work = partial(
-            run_investigations, self, self.investigations, leadership.fence, self._rng
-        )
+        async def run_priority_work(rounds: SweepRounds) -> None:
+            fence = leadership.fence
+            diagnosis = self.create_diagnosis_work(rounds.amplitudes.values, fence)
+            await run_until_first_returns(
+                run_investigations(self, self.investigations, fence, self._rng, rounds),
+                SideDiagnosisRunner(self, diagnosis, rounds, fence, self._rng).run(),
+            )
+
         await SweepDriver(self, self._rng).run(leadership, run_priority_work)
 
     async def _lead_cluster(self, leadership: Leadership) -> None:

@@ -14,6 +14,7 @@ class RoundOutline:
     def __init__(self, topology: Topology, plan: RoundPlan) -> None:
         """`topology` is the fleet version for which `plan` was made."""
         self.id, self.start, self.end = plan.id, plan.start, plan.end
+        self.priority_id = plan.priority_id
         loops = [topology.loops[hold.loop] for hold in plan.holds]
         self._held_ids = tuple(loop.id for loop in loops)
         self._hold_times = np.array([(hold.start, hold.end) for hold in plan.holds]).reshape(-1, 2)

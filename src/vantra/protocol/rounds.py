@@ -9,6 +9,8 @@ from vantra.fleet.model import Loop, Settings
 # The `probe_index` of a pulse whose values are in `Experiment.push_values`. No loop has such a probe, so an
 # agent refuses the pulse if it, or a node on the way, does not know that field.
 EXPLICIT_PROBE_INDEX = 0xFFFF
+# A diagnosis beside a sweep has this plus its sweep id as its `priority_id`, so investigations go first.
+DIAGNOSIS_PRIORITY_OFFSET = 2**40
 MIN_OBSERVATION_TIMEOUT_TRIALS = 4.0
 MAX_OBSERVATION_TIMEOUT_TRIALS = 20.0
 # A round waits half of the rest for its reports, which leaves as long again for their analyses.
@@ -190,8 +192,13 @@ class RoundPlan(msgspec.Struct, frozen=True):
 
     @property
     def priority_id(self) -> int:
-        """The id of the investigation, or 0 in a round of a sweep."""
+        """Identifies work that goes ahead of the sweep, such as an investigation; 0 in a round of a sweep."""
         return max(-self.sweep_id, 0)
+
+    @property
+    def diagnosis_id(self) -> int:
+        """The sweep id of its diagnosis, which may run beside a sweep."""
+        return self.priority_id - DIAGNOSIS_PRIORITY_OFFSET if self.priority_id else self.sweep_id
 
     @property
     def is_diagnosis(self) -> bool:

@@ -259,3 +259,4 @@ class SweepStatus(msgspec.Struct, frozen=True):
     next_round_at: float | None
     idle_reason: IdleReason | None  # Set while a sweep is active and no round is running.
     pending_changes: PendingChanges  # Of the fleet.
+    side_diagnosis: Sweep | None = None  # An unfinished diagnosis that was started during a sweep.

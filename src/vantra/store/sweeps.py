@@ -89,6 +89,12 @@ class SweepControl(msgspec.Struct, frozen=True):
     busy_since: float | None = None  # The start of the first of the consecutive sweeps that end with `sweep`.
     replaced_sweep: Sweep | None = None  # The retest that `sweep` has replaced, until it is archived.
     incident_scope: PairScope | None = None  # The retests that have joined `sweep`.
+    side_diagnosis_id: int = 0  # Of an unfinished diagnosis that was started during a sweep.
+    last_side_diagnosis_id: int = 0
+
+    @property
+    def next_sweep_id(self) -> int:
+        return max(self.sweep.id if self.sweep else 0, self.last_side_diagnosis_id) + 1
 
     @property
     def active_sweep(self) -> Sweep | None:

@@ -28,7 +28,7 @@ MAX_LISTED_FAULTS = 20
 _STORE_TIMEOUT_SECONDS = 2.0
 
 
-class Status(SweepStatus, frozen=True):
+class Status(SweepStatus, frozen=True, kw_only=True):
     """The counts below come from the answering worker's memory, and may lag the store briefly."""
 
     online_loop_count: int
@@ -51,12 +51,14 @@ async def get_status(context: RequestContext) -> Status:
     require_ready_or_full(context.services)
     coordinator = context.coordinator
     status, redactor = await coordinator.sweeps.get_status(), context.redactor
-    sweep = status.sweep and redactor.redact_sweep(status.sweep)
+    sweep, diagnosis = (x and redactor.redact_sweep(x) for x in (status.sweep, status.side_diagnosis))
     pending_changes = redactor.redact_pending_changes(status.pending_changes)
     faults = redactor.select_values(coordinator.faults.list_faults())
     return Status(
         **msgspec.structs.asdict(
-            msgspec.structs.replace(status, sweep=sweep, pending_changes=pending_changes)
+            msgspec.structs.replace(
+                status, sweep=sweep, pending_changes=pending_changes, side_diagnosis=diagnosis
+            )
         ),
         online_loop_count=coordinator.presence.online_count,
         quarantine_count=len(coordinator.quarantines.list_alerts()),

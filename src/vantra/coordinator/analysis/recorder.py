@@ -19,7 +19,7 @@ async def save_recordings(
     recordings, voids = record_hold(observation, context)
     for recording in recordings:
         await DiagnosisRepository(store).save_recording(
-            context.round_index.plan.sweep_id, recording, round_guard
+            context.round_index.plan.diagnosis_id, recording, round_guard
         )
     completed_ids = {x.experiment_id for x in context.leases if x.state is LeaseState.COMPLETED}
     void_counts = Counter(reason for name, reason in voids.items() if name in completed_ids)

@@ -249,7 +249,7 @@ class DiagnosisService:
 
     async def _load_progress(self) -> DiagnosisProgress | None:
         """Read it before the results, so that a sender that finishes meanwhile is running or diagnosed."""
-        sweep = (await self._sweeps.repository.load_control())[0].active_sweep
+        sweep = await self._sweeps.load_active_diagnosis((await self._sweeps.repository.load_control())[0])
         if sweep is None or sweep.diagnosis is None:
             return None
         return DiagnosisProgress(sweep.diagnosis, await self.repository.load_finished_senders(sweep.id))
@@ -274,7 +274,7 @@ class DiagnosisService:
 
     async def _handle_finished_sweep(self) -> None:
         control, control_guard = await self._sweeps.repository.load_control()
-        if (sweep := control.sweep) is None or not sweep.state.is_finished:
+        if (sweep := control.sweep) is None or not sweep.state.is_finished or control.side_diagnosis_id:
             return
         await self.repository.delete_work([control_guard])
         loops = (await self._snapshots.open_couplings(None)).fleet.topology.loops

@@ -150,6 +150,11 @@ class DiagnosisWork:
         senders = [self._senders[x] for x in topology.loops if x in self._senders]
         return ComponentPlanner(topology, senders)
 
+    def list_open_loops(self) -> set[str]:
+        """Return the loops that the remaining rounds may hold."""
+        targets = (x for sender in self._senders.values() for x in sender.case.targets)
+        return set(self._senders).union(*((x.receiver, *x.neighbors) for x in targets))
+
     async def synchronize_demands(self) -> None:
         """Nothing is mirrored: an assessment reads the recordings from the store."""
 

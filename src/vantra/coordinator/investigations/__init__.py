@@ -1,1 +1,1 @@
-"""Work that goes ahead of the sweep: investigations of one receiver."""
+"""Work that goes ahead of the sweep: investigations of one receiver, and diagnoses beside a sweep."""

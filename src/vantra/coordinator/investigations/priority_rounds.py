@@ -24,22 +24,33 @@ from vantra.experiment.demand import compute_held_limit
 from vantra.fleet.topology import Topology
 from vantra.planning.rounds.request import RoundRequest
 from vantra.planning.sweep_calendar import SweepCalendar
-from vantra.planning.sweeps.ledger import RoundUsage
+from vantra.planning.sweeps.ledger import RoundUsage, SweepLedger
 from vantra.planning.sweeps.reservations import Reservation, build_reservation
 from vantra.planning.sweeps.rules import FleetStatus, RoundConstraints, SweepRules
-from vantra.protocol.rounds import RoundPlan
+from vantra.protocol.rounds import DIAGNOSIS_PRIORITY_OFFSET, RoundPlan
 from vantra.protocol.sweeps import SweepPolicy
 from vantra.protocol.verdicts import UndecidedReason
 from vantra.store.interface import Compare
 from vantra.store.priority_claims import CLAIM_CODEC, PriorityClaim, build_claim_put, get_claim_key
 from vantra.store.sweeps import require_commit
 
+# A claim stalls the sweep on its resources, so the work waits only this long for a blocked loop.
+WAIT_TIMEOUT_SECONDS = 3600.0
 POLL_TRIALS = 1
 MIN_POLL_SECONDS = 0.25  # Event-loop time.
 
 
 class PriorityRounds:
-    def __init__(self, cluster: ClusterState, rounds: SweepRounds, fence: Compare, work_id: int) -> None:
+    def __init__(
+        self,
+        cluster: ClusterState,
+        rounds: SweepRounds,
+        fence: Compare,
+        work_id: int,
+        own_ledger: SweepLedger | None = None,
+    ) -> None:
+        """A loop that fails in the rounds of `own_ledger` gets a backoff."""
+        self._own_ledger = own_ledger or SweepLedger(0)
         self._cluster = cluster
         self._rounds = rounds
         self._fence = fence
@@ -109,7 +120,7 @@ class PriorityRounds:
             or calendar.find_window(earliest)
             or (start, start)
         )
-        others = [y for x, y in await self._list_reservations() if x.index.plan.priority_id]
+        others = [y for x, y in await self._list_reservations() if self._goes_first(x)]
         held_limit = compute_held_limit(fleet.topology) - sum(x.held_quota or 0 for x in others)
         request = RoundRequest(
             round_id=0,
@@ -188,7 +199,7 @@ class PriorityRounds:
     def _build_rules(self, policy: SweepPolicy) -> SweepRules:
         """The sweep's backoffs do not apply, but all held time does."""
         ledger = copy.copy(self._rounds.ledger)
-        ledger.accounts = {}
+        ledger.accounts = self._own_ledger.accounts
         return SweepRules(policy, ledger).release_reserve()
 
     def _read_status(self, topology: Topology, policy: SweepPolicy) -> FleetStatus:
@@ -239,16 +250,21 @@ class PriorityRounds:
         for active_round, other in sorted(
             others, key=lambda x: needed.locks.isdisjoint(x[1].locks) and not x[0].is_cancelled
         ):
-            is_priority = bool(active_round.index.plan.priority_id)
+            goes_first = self._goes_first(active_round)
             if not needed.locks.isdisjoint(other.locks) or (
-                needed.held_quota and excess_count > 0 and not is_priority
+                needed.held_quota and excess_count > 0 and not goes_first
             ):
                 conflicts.append(active_round)
                 excess_count -= other.held_quota or 0
-                if not is_priority:
+                if not goes_first:
                     await self._rounds.cancel_round(active_round)
-        return not conflicts
+        return not (conflicts or (needed.held_quota and excess_count > 0))
+
+    def _goes_first(self, active_round: ActiveRound) -> bool:
+        """A running round of an investigation is never cancelled for other work."""
+        return 0 < active_round.index.plan.priority_id < DIAGNOSIS_PRIORITY_OFFSET
 
 
 def _count_quota(topology: Topology, plan: RoundPlan) -> int | None:
-    return len(plan.holds) if topology.settings.max_held_fraction < 1 else None
+    count = min(len(plan.holds), compute_held_limit(topology))
+    return count if topology.settings.max_held_fraction < 1 else None

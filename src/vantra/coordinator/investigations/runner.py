@@ -11,7 +11,7 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from vantra.coordinator.fleet_registry import FleetVersion
-from vantra.coordinator.investigations.priority_rounds import PriorityRounds
+from vantra.coordinator.investigations.priority_rounds import WAIT_TIMEOUT_SECONDS, PriorityRounds
 from vantra.coordinator.investigations.service import InvestigationService
 from vantra.coordinator.sweeps.context import ClusterState
 from vantra.coordinator.sweeps.rounds import SweepRounds
@@ -38,8 +38,6 @@ from vantra.store.sweeps import require_commit
 
 logger = logging.getLogger(__name__)
 
-# The claim stalls the sweep on its resources, so an investigation waits only this long for a blocked loop.
-WAIT_TIMEOUT_SECONDS = 3600.0
 RECONNECTION_SECONDS = 10.0  # Event-loop time in which a new leader waits for offline loops.
 _LASTING_REASONS = frozenset({UndecidedReason.HOLD_BUDGET, UndecidedReason.LOOP_EXCLUDED})
 
@@ -59,7 +57,8 @@ async def run_investigations(
         await active.wait_until_loaded()
         while True:
             tasks = {x: task for x, task in tasks.items() if not task.done()}
-            round_owners = {x.index.plan.priority_id for x in cluster.rounds.rounds.values()} - {0}
+            plans = (x.index.plan for x in cluster.rounds.rounds.values())
+            round_owners = {x.priority_id for x in plans if x.is_investigation}
             for work_id in sorted({*map(int, active.values), *round_owners} - tasks.keys()):
                 priority_rounds = PriorityRounds(cluster, rounds, fence, work_id)
                 runner = InvestigationRunner(

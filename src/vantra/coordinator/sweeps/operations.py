@@ -12,6 +12,7 @@ from vantra.coordinator.fleet_registry import FleetRegistry, FleetVersion
 from vantra.coordinator.membership.service_clock import ServiceClock
 from vantra.coordinator.round_feed import ActiveRound, RoundFeed
 from vantra.coordinator.tasks import RunBlocking
+from vantra.experiment.round_outline import RoundOutline
 from vantra.fleet.topology import Topology
 from vantra.planning.sweep_calendar import AVOIDED_START_COUNT, SweepCalendar
 from vantra.planning.sweeps.deadline import add_active_seconds, advance_progress
@@ -41,6 +42,7 @@ from vantra.protocol.views import HeldLoop
 from vantra.store.history import HistoryRepository
 from vantra.store.interface import Compare, Delete, Put, Store, StoreError, StoreFullError
 from vantra.store.mirror import RETRY_SECONDS, follow_prefix
+from vantra.store.side_diagnoses import list_state_writes, load_side_diagnosis
 from vantra.store.sweeps import (
     CONTROL_CODEC,
     CONTROL_KEY,
@@ -68,9 +70,8 @@ def build_started_control(
     """Return `control` with a new sweep: a retest of `scope`, or else a full sweep."""
     if actor in SERVICE_ACTORS:
         measurement_hours = measurement_hours or control.policy.measurement_hours or ()
-    sweep_id = control.sweep.id + 1 if control.sweep else 1
     sweep = Sweep(
-        sweep_id,
+        control.next_sweep_id,
         "retest" if scope else "full",
         SweepState.RUNNING,
         now,
@@ -225,18 +226,32 @@ class SweepService:
         return calendar.vary_start(weekly_time, control.scheduled_starts)
 
     async def start_diagnosis(self, request: DiagnosisRequest, actor: str) -> Sweep:
-        """Start the sweep for a `request` that `DiagnosisService` has validated."""
+        """Start the sweep for a `request` that `DiagnosisService` has validated, beside any active one."""
         while True:
             control, guard = await self.repository.load_control()
-            _require_no_sweep(control.active_sweep)
+            _require_no_sweep(await self.load_active_diagnosis(control))
+            if actor in SERVICE_ACTORS:
+                _require_no_sweep(control.active_sweep)
             fleet = await self._fleets.load_current()
-            control = build_started_control(control, fleet, self._clock.get_time(), actor)
-            sweep = control.sweep and replace(control.sweep, kind="retest", diagnosis=request)
+            started = build_started_control(control, fleet, self._clock.get_time(), actor)
+            assert started.sweep
+            sweep = replace(started.sweep, kind="retest", diagnosis=request)
             writes: list[Put | Delete] = [self._build_audit_put(actor, "start_diagnosis", sweep, request)]
-            if sweep and await self._save_control(
-                replace(control, sweep=sweep, is_opened=True), [guard], writes
-            ):
+            if control.active_sweep:
+                control = replace(control, side_diagnosis_id=sweep.id, last_side_diagnosis_id=sweep.id)
+                writes += list_state_writes(sweep)
+            else:
+                control = replace(started, sweep=sweep, is_opened=True)
+            if await self._save_control(control, [guard], writes):
                 return sweep
+
+    async def load_active_diagnosis(self, control: SweepControl) -> Sweep | None:
+        sweep = control.active_sweep
+        return sweep if sweep and sweep.diagnosis else await self._load_side_diagnosis(control)
+
+    async def _load_side_diagnosis(self, control: SweepControl) -> Sweep | None:
+        sweep_id = control.side_diagnosis_id
+        return (await load_side_diagnosis(self._store, sweep_id))[0] if sweep_id else None
 
     async def estimate_sweep(
         self,
@@ -368,16 +383,22 @@ class SweepService:
         control = await self.repository.load_control_with_progress()
         if not (sweep := control.active_sweep) or (end := sweep.progress.expected_end_at) is None:
             return control
-        round_ends = (x.outline.end for x in self._rounds.rounds.values() if not x.is_cancelled)
+        round_ends = (x.end for x in self._list_sweep_rounds())
         progress = replace(sweep.progress, expected_end_at=max(end, self._clock.get_time(), *round_ends))
         return replace(control, sweep=replace(sweep, progress=progress))
+
+    def _list_sweep_rounds(self) -> list[RoundOutline]:
+        return [
+            x.outline for x in self._rounds.rounds.values() if not (x.is_cancelled or x.outline.priority_id)
+        ]
 
     async def get_sweep(self, sweep_id: int) -> Sweep:
         control = await self._load_current_control()
         for sweep in (control.sweep, control.replaced_sweep):
             if sweep and sweep.id == sweep_id:
                 return sweep
-        return (await self._history.load_record(sweep_id))[0].sweep
+        side_diagnosis, _ = await load_side_diagnosis(self._store, sweep_id)
+        return side_diagnosis or (await self._history.load_record(sweep_id))[0].sweep
 
     async def list_sweeps(self) -> list[Sweep]:
         """Return the active sweep and the retained ones, newest first."""
@@ -402,7 +423,7 @@ class SweepService:
         pending_changes = await self._fleets.load_pending_changes()
         unix_offset, now = self._clock.get_unix_offset(), self._clock.get_time()
         window_start, _ = SweepCalendar(control.policy, unix_offset).find_window(now) or (now, now)
-        plans = [x.outline for x in self._rounds.rounds.values() if not x.is_cancelled]
+        plans = self._list_sweep_rounds()
         next_round_at, idle_reason = min((x.start for x in plans if x.start > now), default=None), None
         if (sweep := control.active_sweep) and not any(x.start <= now < x.end for x in plans):
             idle_reason, next_round_at = explain_idling(
@@ -418,6 +439,7 @@ class SweepService:
             next_round_at,
             idle_reason,
             pending_changes,
+            await self._load_side_diagnosis(control),
         )
 
     def list_held_loops(self) -> list[HeldLoop]:
@@ -444,6 +466,11 @@ class SweepService:
         """With `sweep_id`, raise `ConflictError` unless that is the active sweep."""
         while True:
             control, guard = await self.repository.load_control()
+            side_id = control.side_diagnosis_id
+            if side_id and (sweep_id == side_id or not (sweep_id or control.active_sweep)):
+                if changed := await self._set_side_state(side_id, state, actor, action):
+                    return changed
+                continue
             if (sweep := control.active_sweep) is None:
                 raise ConflictError("no sweep is active")
             if sweep_id not in (None, sweep.id):
@@ -462,6 +489,19 @@ class SweepService:
                 is_saved = await self.repository.set_state_by_deletion(state, guard)
             if is_saved:
                 return replace(sweep, state=state, progress=(await self.get_sweep(sweep.id)).progress)
+
+    async def _set_side_state(
+        self, sweep_id: int, state: SweepState, actor: str, action: str
+    ) -> Sweep | None:
+        """Return None if the record has changed meanwhile."""
+        sweep, guard = await load_side_diagnosis(self._store, sweep_id)
+        if sweep and sweep.state is state:
+            return sweep
+        if not sweep or sweep.state not in (SweepState.RUNNING, SweepState.PAUSED):
+            raise ConflictError(f"sweep {sweep_id} is ending, so it cannot become {state}")
+        sweep = replace(sweep, state=state)
+        writes = [*list_state_writes(sweep), self._build_audit_put(actor, action, sweep, "")]
+        return sweep if await self._store.commit([guard], writes) else None
 
     def _build_audit_put(self, actor: str, action: str, sweep: Sweep | None, detail: object) -> Put:
         text = detail if isinstance(detail, str) else msgspec.json.encode(detail).decode()

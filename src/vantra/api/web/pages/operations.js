@@ -196,6 +196,22 @@ function createSweepCard(status) {
   );
 }
 
+function createDiagnosisCard(status) {
+  const sweep = status.side_diagnosis;
+  return (
+    sweep &&
+    createCard(
+      `Diagnosis ${sweep.id}, ahead of the sweep: ${describeSweepState(sweep)}`,
+      createProgress({ ...status, sweep, next_round_at: null }),
+      createElement(
+        "div.controls",
+        {},
+        ACTIONS_BY_STATE[sweep.state]?.map((action) => createSweepButton(action, sweep.id)),
+      ),
+    )
+  );
+}
+
 function createConfirmationStatus(unconfirmedLoops) {
   if (unconfirmedLoops.length === 0) return createNotice("success", "Every affected loop has confirmed.");
   return [
@@ -309,7 +325,7 @@ export function renderOperationsPage(_parameters, signal) {
     createElement("div.stack"),
   );
   watchLiveStatus(async ({ status, stops, quarantines, error }) => {
-    patchChildren(summary, stops?.map(createStopCard), status && createSweepCard(status));
+    patchChildren(summary, stops?.map(createStopCard), status && [createSweepCard(status), createDiagnosisCard(status)]);
     patchChildren(voids, status && createVoidsCard(status.sweep?.progress ?? {}));
     patchChildren(quarantineList, quarantines && createQuarantinesCard(quarantines));
     patchChildren(
