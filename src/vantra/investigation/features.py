@@ -32,8 +32,8 @@ class Feature(NamedTuple):
 
     senders: tuple[str, ...]
     samples: FloatArray  # On the grid.
-    # For a feature of one side: the position that it depends on, with that side positive.
-    oriented_positions: FloatArray | None = None
+    # For a feature of one side: by sender, the position that it depends on, with that side positive.
+    oriented_positions: tuple[FloatArray, ...] = ()
 
 
 class FeatureGrid:
@@ -80,7 +80,7 @@ class FeatureGrid:
                     features.append(Feature((sender,), positions**2))
                     for oriented in (positions, -positions):
                         shapes = _list_shapes(oriented, np.array(KNEE_POSITIONS), np.array(STEP_POSITIONS))
-                        features += (Feature((sender,), x, oriented) for x in shapes)
+                        features += (Feature((sender,), x, (oriented,)) for x in shapes)
         return [x for x in features if np.ptp(x.samples) > 1e-3]
 
     def _sample_holds(self, loop_id: str) -> NDArray[np.bool_]:
@@ -128,5 +128,8 @@ def list_refined_features(oriented_positions: Mapping[str, FloatArray]) -> list[
     for senders in itertools.combinations(sorted(oriented_positions), 2):
         first, second = (oriented_positions[x] for x in senders)
         shapes = _list_shapes(first + second, JOINT_THRESHOLDS[::2], JOINT_THRESHOLDS)
-        features += (Feature(senders, x) for x in (*shapes, np.maximum(np.minimum(first, second), 0.0)))
+        features += (
+            Feature(senders, x, (first, second))
+            for x in (*shapes, np.maximum(np.minimum(first, second), 0.0))
+        )
     return features

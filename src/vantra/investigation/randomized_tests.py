@@ -79,7 +79,7 @@ def evaluate_train(
     edges = cfar.evaluate_edges(
         np.array(train.schedule),
         cfar.Steps(steps.T @ steps, steps.T @ residuals, residuals),
-        suspect.effect / suspect.noise,
+        suspect.active_fraction * suspect.effect / suspect.noise,
         level,
         np.random.default_rng(train.token),
         train_count,

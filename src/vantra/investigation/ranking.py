@@ -14,7 +14,7 @@ from vantra.investigation.cases import Case
 from vantra.investigation.features import ALL_NEIGHBORS, Feature, FeatureGrid
 from vantra.investigation.noise import compute_spread_evidence
 from vantra.investigation.recordings import Recording
-from vantra.investigation.regression import ChannelRegression, sum_responses
+from vantra.investigation.regression import ChannelRegression, Term, sum_responses
 from vantra.protocol.investigations import ChannelSummary, Moment
 
 MIN_READING_COUNT = 8
@@ -24,6 +24,9 @@ GROUP_PRIOR = 0.1  # Of a harm to which many neighbors contribute.
 MIN_GROUP_SIZE = 5
 MIN_HARM_FRACTION = 0.1  # Of the channel's largest harm. A smaller term may only correct that one's shape.
 HARMFUL_QUANTILE = 0.75  # Among the samples in which a sender harms, this one stands for its harm.
+EXTREME_QUANTILE = 0.9
+MIN_ACTIVE_FRACTION = 0.2
+MIN_SPIKE_SIZE = 10.0  # In noise units.
 MIN_LAST_SCORE = 3.0
 MIN_SPREAD_ODDS = 20.0
 SETTLING_TRIALS = 6  # At the start of a hold, the receiver's own last trials may still add to its spread.
@@ -46,6 +49,7 @@ class Suspect(msgspec.Struct, frozen=True):
     may_violate_guardrail: bool = False
     is_tentative: bool = False  # The readings may also have no cause among the neighbors.
     is_requested: bool = False  # Only the operator suspects it, so `effect` is nominal.
+    active_fraction: float = 1.0  # Of the partners' trials, those in which a push has `effect`.
 
 
 class Ranking(NamedTuple):
@@ -134,7 +138,7 @@ class _ChannelRanker:
         probabilities |= {x: 0.0 for senders in responses for x in senders}
         suspects, is_ambiguous, group_effect = [], False, 0.0
         for term, score in zip(fit.terms, fit.last_scores, strict=True):
-            if term.senders and abs(effect := effects.pop(term.senders, 0.0)) < min_harm:
+            if abs(effect := effects.pop(term.senders, 0.0)) < min_harm and term.senders:
                 continue
             if term.senders == (ALL_NEIGHBORS,):
                 group_effect = effect * term.is_significant
@@ -144,22 +148,8 @@ class _ChannelRanker:
             if term.is_significant and term.probabilities[term.senders] < MIN_SUSPECT_PROBABILITY:
                 is_ambiguous |= bool(term.senders)
                 continue
-            rows = samples.get(term.senders, [])
             suspects += [
-                Suspect(
-                    sender,
-                    channel.id,
-                    effect,
-                    {x: float(np.median(y[rows])) for x, y in self._grid.positions[sender].items()},
-                    term.lag,
-                    self._noise,
-                    fit.noise_model,
-                    partners=tuple(x for x in term.senders if x != sender),
-                    shows_in_last_recording=bool(score > MIN_LAST_SCORE),
-                    is_tentative=not term.is_significant,
-                    may_violate_guardrail=self._may_violate_guardrail(effect),
-                )
-                for sender in term.senders
+                self._build_suspect(x, term, effect, samples[term.senders], score) for x in term.senders
             ]
         unexplained = math.hypot(group_effect, self._measure_added_spread(self._list_quiet_intervals()))
         if all(x.is_tentative for x in suspects) and not (is_ambiguous or group_effect):
@@ -175,8 +165,41 @@ class _ChannelRanker:
             self._noise,
             unexplained * (unexplained >= min(min_harm, self._noise / 2)),
             is_beyond_guardrail(channel, self._values),
+            self._count_spikes(sign),
         )
         return Ranking(probabilities, suspects, [summary], is_ambiguous)
+
+    def _build_suspect(
+        self, sender: str, term: Term, effect: float, rows: list[int], last_score: float
+    ) -> Suspect:
+        """`rows` are the samples of the grid in which the term's senders have `effect`."""
+        grid, partners = self._grid, tuple(x for x in term.senders if x != sender)
+        positions = {name: float(np.median(x[rows])) for name, x in grid.positions[sender].items()}
+        active_fraction = 1.0
+        if partners and term.feature and term.feature.oriented_positions:
+            # The furthest trial needs the least of the partner, so its push shows the effect most often.
+            oriented = term.feature.oriented_positions[term.senders.index(sender)]
+            row, is_high = int(oriented.argmax()), oriented >= np.quantile(oriented, EXTREME_QUANTILE)
+            positions |= {
+                x: float(y[row])
+                for x, y in grid.positions[sender].items()
+                if np.array_equal(np.abs(y), np.abs(oriented))
+            }
+            active_fraction = max(float(np.mean(term.feature.samples[is_high] > 0)), MIN_ACTIVE_FRACTION)
+        return Suspect(
+            sender,
+            self._channel.id,
+            effect,
+            positions,
+            term.lag,
+            self._noise,
+            self._fit.noise_model,
+            partners=partners,
+            shows_in_last_recording=bool(last_score > MIN_LAST_SCORE),
+            may_violate_guardrail=self._may_violate_guardrail(effect),
+            is_tentative=not term.is_significant,
+            active_fraction=active_fraction,
+        )
 
     def _select_harmful_samples(self, response: FloatArray, sign: float) -> list[int]:
         """Return the samples of the grid in which a sender did most of its harm."""
@@ -185,6 +208,11 @@ class _ChannelRanker:
             return []
         rows = np.flatnonzero(harms >= np.quantile(harms[harms > 0], HARMFUL_QUANTILE))
         return list(rows[response[rows] * response[harms.argmax()] > 0])
+
+    def _count_spikes(self, sign: float) -> int:
+        terms = zip(self._fit.terms, self._fit.coefficients.tolist(), strict=True)
+        sizes = (size for term, size in terms if not term.senders and np.count_nonzero(term.column) == 1)
+        return sum((sign * x or abs(x)) > MIN_SPIKE_SIZE * self._noise for x in sizes)
 
     def _may_violate_guardrail(self, effect: float) -> bool:
         levels = np.array([np.median(x) for x in self._fit.residuals])

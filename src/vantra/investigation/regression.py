@@ -150,8 +150,8 @@ class ChannelRegression:
         oriented: dict[str, FloatArray] = {}
         for column in np.argsort(-self._screen_columns(singles, self._project_terms([]))).tolist():
             feature, _ = singles.get_entry(column)
-            if feature and feature.oriented_positions is not None:
-                oriented.setdefault(feature.senders[0], feature.oriented_positions)
+            if feature and feature.oriented_positions:
+                oriented.setdefault(feature.senders[0], feature.oriented_positions[0])
                 if len(oriented) == min(REFINED_SENDER_COUNT, len(priors)):
                     break
         if not (features := list_refined_features(oriented)):

@@ -162,7 +162,9 @@ def describe_outcome(case: Case, state: SearchState, ranking: Ranking, outcome: 
         senders = [x.suspect.sender for x in state.attempts if x.status == "confirmed"]
         return f"{receiver} is harmed by {join_names(senders)}."
     if outcome is Outcome.NO_CAUSE:
-        return f"None of the {len(case.senders)} neighbors harms {receiver} at present."
+        spike_count = sum(x.spike_count for x in ranking.channels)
+        caveat = f" No neighbor explains its {spike_count} spikes." * (spike_count > 1)
+        return f"None of the {len(case.senders)} neighbors harms {receiver} at present.{caveat}"
     if outcome is Outcome.UNCONFIRMED:
         senders = [x.sender for x in list_suspects(state, ranking)]
         return f"The readings point to {join_names(senders)}, but no randomized test has confirmed that."

@@ -112,7 +112,9 @@ def select_step(
     ]
     is_unexplained = ranking.is_ambiguous or any(x.unexplained for x in ranking.channels)
     has_cause = any(x.status == "confirmed" for x in state.attempts)
-    is_needed = is_awaited or is_unexplained or state.search_count < MIN_SEARCH_COUNT
+    # Two searches may have too few events of a joint harm to identify its senders.
+    has_spikes = any(x.spike_count > 1 for x in ranking.channels)
+    is_needed = is_awaited or is_unexplained or has_spikes or state.search_count < MIN_SEARCH_COUNT
     if has_cause or not (unheld or (is_needed and state.search_count < MAX_SEARCH_COUNT)):
         return None
     if ranking.is_ambiguous and state.search_count == 1:
@@ -181,25 +183,25 @@ def _list_requested_suspects(case: Case, state: SearchState, ranking: Ranking) -
 
 def _list_tests(case: Case, state: SearchState, suspects: Sequence[Suspect]) -> Tests:
     """An open attempt goes on with its own suspect, whatever the ranking has become."""
-    tests, open_attempts = (
-        Tests([], []),
-        [
-            x
-            for x in state.attempts
-            if x.status == "open" and x.suspect.sender in case.senders and case.get_channel(x.suspect.channel)
-        ],
-    )
+    tests, open_attempts = Tests([], []), [x for x in state.attempts if x.status == "open"]
     for suspect in {x.sender: x for x in (*suspects, *(x.suspect for x in open_attempts))}.values():
-        failures = state.list_attempts(suspect.sender, "failed")
+        if not (
+            suspect.sender in case.senders and case.get_channel(suspect.channel) and _is_open(state, suspect)
+        ):
+            continue
         current = {x.method: x for x in open_attempts if x.suspect.sender == suspect.sender}
-        follows_failure = any(x.search_count == state.search_count for x in failures)
-        if not _is_open(state, suspect) or (follows_failure and not (current or suspect.is_requested)):
+        # A failure says little against a requested extreme, or against the partner of a confirmed sender.
+        is_repeatable = suspect.is_requested or any(
+            state.list_attempts(x, "confirmed") for x in suspect.partners
+        )
+        failures = [] if is_repeatable else state.list_attempts(suspect.sender, "failed")
+        if not current and any(x.search_count == state.search_count for x in failures):
             continue
         has_failed_train = any(
             x.method == "push" and x.suspect.partners == suspect.partners for x in failures
         )
         may_push = suspect.positions and not (state.has_guardrail_violation or suspect.may_violate_guardrail)
-        if may_push and "hold" not in current and (suspect.is_requested or not has_failed_train):
+        if may_push and "hold" not in current and not has_failed_train:
             tests.trains.append(
                 current.get("push") or _create_attempt(case, state, suspect, "push", tests.trains)
             )

@@ -97,6 +97,7 @@ class ChannelSummary(msgspec.Struct, frozen=True):
     # Root mean square of what the neighbors add, beyond the ranked effects. 0 unless it is significant.
     unexplained: float
     is_beyond_guardrail: bool  # A reading was. No loop is pushed then.
+    spike_count: int = 0  # Single readings that are worse by 10 times `noise`, and that no neighbor explains.
 
 
 class Investigation(msgspec.Struct, frozen=True):
