@@ -3,8 +3,9 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
-from tests.investigation.harness import RECEIVER, Incident, build_loop, build_loops, compute_minutes
+from tests.investigation.harness import LATENCY, RECEIVER, Incident, build_loop, build_loops, compute_minutes
 from vantra.protocol.investigations import CandidateStatus, Outcome
 
 
@@ -98,6 +99,21 @@ def test_many_small_harms_are_reported_as_unexplained(position, expected):
     result = incident.investigate_receiver()
     assert result.channels[0].unexplained == pytest.approx(expected, rel=0.3)
     assert incident.findings[0].unexplained_channels == result.channels
+
+
+@pytest.mark.parametrize("kind", ["counter", "level"])
+def test_effect_on_an_accumulating_channel_is_a_rate(kind):
+    total = 0.0
+
+    def accumulate_load(u):
+        nonlocal total
+        total += 50 + 20 * u("batch-1")
+        return total % 2000 if kind == "counter" else total
+
+    loops = [build_loop(RECEIVER, channel=replace(LATENCY, kind=kind)), *build_loops()[1:]]
+    [finding] = Incident(loops, accumulate_load, {"batch-1": 0.8}).investigate_receiver().findings
+    assert (finding.senders, finding.unit) == (("batch-1",), "ms per trial")
+    assert finding.effect == pytest.approx(16, rel=0.15)
 
 
 def test_undeclared_sender_is_tested_under_a_lease_on_both_loops_resources():

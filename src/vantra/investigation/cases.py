@@ -3,6 +3,8 @@
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from vantra.fleet.model import Channel, Loop, Settings
 from vantra.fleet.topology import Topology
 from vantra.protocol.investigations import InvestigationRequest
@@ -33,7 +35,7 @@ def build_case(topology: Topology, request: InvestigationRequest) -> Case:
     requested = tuple(
         x for x in dict.fromkeys(request.senders) if x in topology.loops and topology.loops[x].parameters
     )
-    channels = [x for x in receiver.channels if request.channel in (None, x.id)]
+    channels = [_add_rate_unit(x) for x in receiver.channels if request.channel in (None, x.id)]
     sender_ids = {
         channel.id: sorted(
             set(requested).union(
@@ -45,3 +47,10 @@ def build_case(topology: Topology, request: InvestigationRequest) -> Case:
     }
     senders = {x: topology.loops[x] for x in sorted(set[str]().union(*sender_ids.values()))}
     return Case(receiver, channels, senders, sender_ids, topology.settings, requested)
+
+
+def _add_rate_unit(channel: Channel) -> Channel:
+    """The effects on a counter or a level are rates, to which `min_effect_absolute` does not apply."""
+    if channel.kind not in ("counter", "level"):
+        return channel
+    return replace(channel, unit=f"{channel.unit} per trial".strip(), min_effect_absolute=None)

@@ -115,7 +115,7 @@ class _ChannelRanker:
         self._case, self._channel, self._grid = case, channel, grid
         self._priors = _compute_priors(case, case.sender_ids_by_channel[channel.id])
         self._series = [x.get_series(channel) for x in grid.recordings]
-        self._values = np.concatenate([values for _, values in self._series])
+        self._values = np.concatenate([x.get_readings(channel)[1] for x in grid.recordings])
         priors = self._priors | ({ALL_NEIGHBORS: GROUP_PRIOR} if len(self._priors) >= MIN_GROUP_SIZE else {})
         regression = ChannelRegression(grid, self._series, channel.lag_seconds)
         self._fit = regression.fit_channel([x for x in features if x.senders[0] in priors], priors)
@@ -128,6 +128,9 @@ class _ChannelRanker:
         responses = sum_responses(fit)
         samples = {x: self._select_harmful_samples(y, sign) for x, y in responses.items()}
         effects = {x: float(np.median(responses[x][rows])) for x, rows in samples.items() if len(rows)}
+        sizes = {
+            x: max(abs(effects.get(x, 0.0)), float(np.sqrt(np.mean(y**2)))) for x, y in responses.items()
+        }
         min_harm = max(
             channel.min_effect_absolute or self._case.settings.min_effect * self._noise,
             MIN_HARM_FRACTION * max(map(abs, effects.values()), default=0.0),
@@ -151,6 +154,7 @@ class _ChannelRanker:
             suspects += [
                 self._build_suspect(x, term, effect, samples[term.senders], score) for x in term.senders
             ]
+        self._restore_terms([x for x, y in sizes.items() if y < min_harm])
         unexplained = math.hypot(group_effect, self._measure_added_spread(self._list_quiet_intervals()))
         if all(x.is_tentative for x in suspects) and not (is_ambiguous or group_effect):
             spread_probabilities = self._rank_by_spread()
@@ -209,22 +213,36 @@ class _ChannelRanker:
         rows = np.flatnonzero(harms >= np.quantile(harms[harms > 0], HARMFUL_QUANTILE))
         return list(rows[response[rows] * response[harms.argmax()] > 0])
 
+    def _restore_terms(self, small_senders: Sequence[tuple[str, ...]]) -> None:
+        """A term that is too small to report stays in the residuals, since many of them add up."""
+        residuals = np.concatenate(self._fit.residuals)
+        for term, coefficient in zip(self._fit.terms, self._fit.coefficients, strict=True):
+            residuals += coefficient * term.column * (term.senders in small_senders)
+        splits = np.cumsum([len(x) for x in self._fit.residuals])[:-1]
+        self._fit = self._fit._replace(residuals=np.split(residuals, splits))
+
     def _count_spikes(self, sign: float) -> int:
         terms = zip(self._fit.terms, self._fit.coefficients.tolist(), strict=True)
         sizes = (size for term, size in terms if not term.senders and np.count_nonzero(term.column) == 1)
         return sum((sign * x or abs(x)) > MIN_SPIKE_SIZE * self._noise for x in sizes)
 
     def _may_violate_guardrail(self, effect: float) -> bool:
+        if self._channel.kind in ("counter", "level"):  # The effect adds up over the pushed half of a hold.
+            trial_count = self._case.settings.max_hold_seconds / self._grid.recordings[-1].trial_seconds / 2
+            return is_beyond_guardrail(self._channel, self._values[-1:] + trial_count * effect)
         levels = np.array([np.median(x) for x in self._fit.residuals])
         levels += [np.median(values) for _, values in self._series]
         return is_beyond_guardrail(self._channel, levels + GUARDRAIL_MARGIN * effect)
 
     def _list_quiet_intervals(self) -> list[tuple[float, float]]:
-        """Return, by recording, when all neighbors held that did so at all. It is empty in a test of one."""
+        """Return, by recording, when most neighbors held together."""
         intervals = []
         for recording in self._grid.recordings:
             holds = [recording.reported_holds[x] for x in self._priors if recording.has_held(x)]
-            intervals.append((max(x for x, _ in holds), min(x for _, x in holds)) if holds else (0.0, 0.0))
+            is_majority = 2 * len(holds) > len(self._priors)
+            intervals.append(
+                (max(x for x, _ in holds), min(x for _, x in holds)) if is_majority else (0.0, 0.0)
+            )
         return intervals
 
     def _split_residuals(self, intervals: Sequence[tuple[float, float]]) -> tuple[FloatArray, FloatArray]:

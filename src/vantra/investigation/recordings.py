@@ -7,6 +7,7 @@ import msgspec
 import numpy as np
 
 from vantra.detection.readings import phases
+from vantra.detection.readings.counters import compute_rates
 from vantra.experiment.lag import FloatArray
 from vantra.experiment.trains import recover_schedule
 from vantra.fleet.model import Channel
@@ -47,7 +48,15 @@ class Recording(msgspec.Struct, frozen=True):
     trains: tuple[RecordedTrain, ...] = ()
 
     def get_series(self, channel: Channel) -> tuple[FloatArray, FloatArray]:
-        """Return the times and values of the channel's finite readings."""
+        """Return the times and values of the finite readings; of a counter or a level, per trial."""
+        times, values = self.get_readings(channel)
+        if channel.kind not in ("counter", "level") or len(times) < 2:
+            return times, values
+        is_counter = channel.kind == "counter"
+        rates = compute_rates(times, values)[1:] if is_counter else np.diff(values) / np.diff(times)
+        return times[1:][np.isfinite(rates)], self.trial_seconds * rates[np.isfinite(rates)]
+
+    def get_readings(self, channel: Channel) -> tuple[FloatArray, FloatArray]:
         values = np.array(self.readings.get(channel.id) or [math.nan] * len(self.times))
         is_finite = np.isfinite(values)
         return np.array(self.times)[is_finite], values[is_finite]

@@ -250,11 +250,11 @@ def apply_round(case: Case, state: SearchState, recording: Recording | None) -> 
     for index in planned.attempt_indexes:
         attempts[index] = _apply_test(case, attempts[index], planned, recording)
     state = replace(state, attempts=tuple(attempts), planned_round=None, round_count=state.round_count + 1)
-    series = [(x, recording.get_series(x)[1]) for x in case.receiver.channels] if recording else []
+    series = [(x, recording.get_readings(x)[1]) for x in case.receiver.channels] if recording else []
     reasons = {recording.abort_reason, *(x.void_reason for x in recording.trains)} if recording else set()
     if reasons & _GUARDRAIL_REASONS or any(is_beyond_guardrail(x, values) for x, values in series):
         state = replace(state, has_guardrail_violation=True)
-    if not (recording and any(len(y) >= MIN_READING_COUNT for x, y in series if x in case.channels)):
+    if not (recording and any(len(y) >= MIN_READING_COUNT for x, y in series if case.get_channel(x.id))):
         reason = recording.abort_reason if recording else VoidReason.NOT_STARTED
         return replace(
             state,
