@@ -41,5 +41,14 @@ def test_waits_replace_the_holds_of_bystanders_and_count_as_held_time(monkeypatc
 
 def test_trains_of_tuners_that_do_not_wait_are_void_and_repeated_with_holds(monkeypatch):
     monkeypatch.setattr(Alignment, "_find_train_opening", lambda self, train, now: now)
+    monkeypatch.setattr("vantra.protocol.alignment.EARLIEST_WRITE_OFFSET", -0.1)  # None fits by chance.
+    experiment_ids, add_round = set(), Alignment.add_round
+
+    def record_trains(self, round_id, trains):
+        experiment_ids.update(train.experiment_id for train in trains)
+        add_round(self, round_id, trains)
+
+    monkeypatch.setattr(Alignment, "add_round", record_trains)
     result, _ = run_sweep()
-    assert result.sweep.progress.receiver_voids["required_loop_not_held"] == 3
+    # A train whose bystanders all hold for other reasons is not aligned.
+    assert result.sweep.progress.receiver_voids["required_loop_not_held"] == len(experiment_ids) > 0

@@ -302,6 +302,9 @@ def _list_neighbors(ledger: Ledger, channel: ChannelState, index: int) -> Table:
     # A response that trains keep refuting may be one that other loops relay.
     refuted = channel.list_refuted_senders()
     may_be_relayed = any(ledger.is_open[x] and not ledger.pairs[x].is_confirmed for x in refuted)
+    # The pulses that size a misdescribed response are no train, so nobody else would hold for them.
+    relayed = (x for x in model.neighbors if ledger.is_open[x] and ledger.pairs[x].needs_held_relays)
+    may_be_relayed |= any(map(channel.is_misdescribed, relayed))
     if is_uncalibrated or is_exposed or model.noise.is_unexplained or may_be_relayed:
         members = {x for resource in resources for x in ledger.topology.senders_by_resource[resource]}
         for sender, pair in enumerate(ledger.pairs):

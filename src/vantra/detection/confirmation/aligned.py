@@ -55,6 +55,9 @@ def _has_plain_response(channel: ChannelState, test: int) -> bool:
     return not (
         channel.tests["is_variance"][test]
         or channel.tests["width_seconds"][test] > cell_seconds
+        or channel.is_misdescribed(sender)
+        or channel.is_level
+        or model.counter.is_counter
         or neighbor.shapes
         or probe in neighbor.raw_responses
         or model.own_lag.shape

@@ -273,6 +273,6 @@ def confirm_suspect(
     max_count = MAX_GROWING_TRAIN_COUNT if edges.next_level > attempt.initial_level else MAX_TRAIN_COUNT
     if edges.next_level > MIN_LEVEL_FRACTION * attempt.initial_level and len(attempt.traces) < max_count:
         attempt.level, pair.attempt = edges.next_level, attempt
-    else:
+    elif log_ratios is None or not pair.needs_held_relays:  # Otherwise the relays explain the failure.
         channel.tests["failure_count"][suspect.test] += 1
     return None
