@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from tests.coordinator.test_partitions import build_chain, build_scenario
 from tests.simulation.schedules import list_failed_checks
 from vantra.agent import routes
+from vantra.coordinator.membership import presence_writer
 from vantra.coordinator.membership.election import CoordinatorRole
 from vantra.planning.sweeps.placement import place_partitions
 from vantra.protocol.messages import Rebalance
@@ -249,5 +250,6 @@ def run_random_schedule(seed):
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_random_schedule_with_routes_and_a_drain_keeps_every_promise(seed):
+def test_random_schedule_with_routes_and_a_drain_keeps_every_promise(seed, monkeypatch):
+    monkeypatch.setattr(presence_writer, "MIN_LOGGED_SESSION_COUNT", 2)
     assert run_random_schedule(seed).violations == []

@@ -1,61 +1,30 @@
 """Which loops are connected to some node, when they can hold, and their guardrail alarms.
 
-Each node publishes only its own sessions, in shards under `presence/<node>/`. So a node that
+Each node publishes only its own sessions, under `presence/<node>/`. So a node that
 notices a dead connection late cannot overwrite the entry of the node to which the agent moved.
 """
 
 import asyncio
 import math
+import sys
 import zlib
-from collections import defaultdict
-from enum import IntEnum
-
-import msgspec
 
 from vantra.coordinator.membership.election import PRESENCE_PREFIX, Election
-from vantra.coordinator.tasks import Observable, wait_for_event
+from vantra.coordinator.membership.presence_records import (
+    LOG_CODEC,
+    LOG_PREFIX,
+    GuardrailAlarm,
+    LoopPresence,
+    Shard,
+    find_shard_index,
+)
+from vantra.coordinator.membership.presence_writer import PresenceWriter, Priority
+from vantra.coordinator.tasks import Observable
 from vantra.coordinator.timing import CoordinatorTiming
-from vantra.protocol.records import VoidReason
-from vantra.store.codec import Codec
-from vantra.store.interface import Put, Store, StoreError
+from vantra.store.interface import Store
 from vantra.store.mirror import Mirror
 
-SHARD_COUNT = 32
-SHARDS_PER_TRANSACTION = 8
-PUBLISH_INTERVAL_SECONDS = 0.1
-# Every hold changes its loop's rest, and every node decodes each shard. So rests wait in a large fleet.
-REST_DELAY_SECONDS_PER_LOOP = 1 / 40_000
-
-
-class _Priority(IntEnum):
-    REST = 0
-    CONNECTION = 1
-    ALARM = 2
-
-
-class GuardrailAlarm(msgspec.Struct, frozen=True, array_like=True):
-    channel_index: int | None  # In `Loop.channels`; None for all channels with a guardrail.
-    reason: VoidReason
-    start: float
-    end: float  # Infinite while the loop is silent.
-
-    @property
-    def is_silence(self) -> bool:
-        return self.end == math.inf
-
-
-class LoopPresence(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    available_at: float = 0.0  # Service time until which the agent refuses holds.
-    alarms: tuple[GuardrailAlarm, ...] = ()
-    reports_trials: bool = False
-    process_ids: tuple[int, ...] = ()  # Of the connected agents, without watchdogs.
-    supports_diagnosis: bool = False
-    # Set from a connection during a round until the next guardrail report. A later session inherits it.
-    unreported_since: float | None = None
-    max_hold_seconds: float | None = None  # As in `Hello`.
-    has_veto: bool | None = None  # As in `Availability`.
-    unseen_span: tuple[float, float] | None = None  # A process ran trials then, before its first session.
-    can_align: bool = False  # As in `Availability`.
+__all__ = ["GuardrailAlarm", "LoopPresence", "Presence", "compute_process_id"]
 
 
 def compute_process_id(incarnation: str) -> int:
@@ -63,8 +32,9 @@ def compute_process_id(incarnation: str) -> int:
     return zlib.crc32(incarnation.encode())
 
 
-Shard = dict[str, LoopPresence]
-_CODEC = Codec(Shard)
+def _decode_shard(data: bytes) -> Shard:
+    """The fleet's loop ids are interned too, so all indexes share one text."""
+    return {sys.intern(loop_id): entry for loop_id, entry in LOG_CODEC.decode(data).items()}
 
 
 class Presence(Observable[[str]]):
@@ -73,19 +43,16 @@ class Presence(Observable[[str]]):
     def __init__(self, store: Store, election: Election, timing: CoordinatorTiming) -> None:
         super().__init__()
         self.duplicated_loops: set[str] = set()  # Those for which several processes are connected.
-        self._store = store
         self._election = election
-        self._timing = timing
-        self._mirror = Mirror(store, PRESENCE_PREFIX, _CODEC.decode, self._apply_shard)
+        self._mirror = Mirror(store, PRESENCE_PREFIX, _decode_shard, self._apply_shard)
         self._entries: dict[str, dict[str, LoopPresence]] = {}  # By loop id, then by node.
         # By loop id: the guardrail state of its last session that has ended, until another one has reported.
         self._ended_entries: dict[str, LoopPresence] = {}
-        self._local_shards: dict[int, Shard] = defaultdict(dict)
-        self._dirty_shards: dict[int, _Priority] = {}
-        # By shard index: a revision that the mirror has not reached.
-        self._unseen_writes: dict[int, int] = {}
-        # Each is set while a dirty shard has at least that priority.
-        self._has_changes = {priority: asyncio.Event() for priority in _Priority}
+        # By node and loop id: the name of the last log key that has the loop.
+        self._log_names: dict[str, dict[str, str]] = {}
+        self._writer = PresenceWriter(
+            store, election.node, election.build_heartbeat, lambda: self.online_count, timing.retry_seconds
+        )
 
     @property
     def online_count(self) -> int:
@@ -149,22 +116,16 @@ class Presence(Observable[[str]]):
 
         No grant waits for the connection of a loop without a guardrail, so that is published like a rest.
         """
-        index = zlib.crc32(loop_id.encode()) % SHARD_COUNT
-        shard = self._local_shards[index]
-        if shard.get(loop_id) == entry:
+        if (published := self._writer.get_entry(loop_id)) == entry:
             return
-        is_awaited = has_guardrail and loop_id not in shard
-        priority = _Priority.CONNECTION if entry is None or is_awaited else _Priority.REST
+        is_awaited = has_guardrail and published is None
+        priority = Priority.CONNECTION if entry is None or is_awaited else Priority.REST
         previous = self.get_local_presence(loop_id)
         if entry and entry.process_ids != previous.process_ids and self.is_online(loop_id):
-            priority = _Priority.CONNECTION
+            priority = Priority.CONNECTION
         if entry and (entry.alarms, entry.unreported_since) != (previous.alarms, previous.unreported_since):
-            priority = _Priority.ALARM
-        if entry is None:
-            del shard[loop_id]
-        else:
-            shard[loop_id] = entry
-        self._mark_dirty(index, priority)
+            priority = Priority.ALARM
+        self._writer.set_entry(loop_id, entry, priority)
         self._set_entry(loop_id, self._election.node, entry)
 
     async def wait_until_loaded(self) -> None:
@@ -174,65 +135,49 @@ class Presence(Observable[[str]]):
         async with asyncio.TaskGroup() as group:
             group.create_task(self._mirror.run())
             group.create_task(self._follow_writes())
-            while True:
-                await self._has_changes[_Priority.REST].wait()
-                batch = sorted(self._dirty_shards.items(), key=lambda item: -item[1])[:SHARDS_PER_TRANSACTION]
-                await self._publish_shards(batch)
-                await wait_for_event(self._has_changes[_Priority.ALARM], PUBLISH_INTERVAL_SECONDS)
-                batch_fraction = len(batch) / SHARDS_PER_TRANSACTION
-                delay_seconds = REST_DELAY_SECONDS_PER_LOOP * self.online_count * batch_fraction
-                if delay_seconds > PUBLISH_INTERVAL_SECONDS:
-                    await wait_for_event(self._has_changes[_Priority.CONNECTION], delay_seconds)
-
-    async def _publish_shards(self, batch: list[tuple[int, _Priority]]) -> None:
-        # With the heartbeat, shards never exist without a node key, whose failure deletes them.
-        puts = [self._election.build_heartbeat()]
-        for index, _ in batch:
-            del self._dirty_shards[index]
-            key = f"{PRESENCE_PREFIX}{self._election.node}/{index}"
-            puts.append(Put(key, _CODEC.encode(self._local_shards[index])))
-        for priority, has_changes in self._has_changes.items():
-            if all(other < priority for other in self._dirty_shards.values()):
-                has_changes.clear()
-        try:
-            revision = await self._store.commit([], puts)
-            self._unseen_writes.update((index, revision or 0) for index, _ in batch)
-            self._repeat_deleted_writes()
-        except StoreError:
-            for index, priority in batch:
-                self._mark_dirty(index, priority)
-            await asyncio.sleep(self._timing.retry_seconds)
+            await self._writer.run()
 
     async def _follow_writes(self) -> None:
         while True:
             await self._mirror.wait_for_update()
-            self._repeat_deleted_writes()
+            self._writer.check_writes(self._mirror.revision, self._mirror.values)
 
-    def _repeat_deleted_writes(self) -> None:
-        """After a compaction, the mirror reports no change for a shard that was written and deleted again."""
-        for index, revision in list(self._unseen_writes.items()):
-            if revision <= self._mirror.revision:
-                del self._unseen_writes[index]
-                if f"{self._election.node}/{index}" not in self._mirror.values:
-                    self._mark_dirty(index, _Priority.CONNECTION)
-
-    def _mark_dirty(self, index: int, priority: _Priority) -> None:
-        self._dirty_shards[index] = max(priority, self._dirty_shards.get(index, priority))
-        for other, has_changes in self._has_changes.items():
-            if other <= priority:
-                has_changes.set()
-
-    def _apply_shard(self, name: str, old_shard: Shard | None, new_shard: Shard | None) -> None:
-        node, _, index = name.partition("/")
-        old_shard, new_shard = old_shard or {}, new_shard or {}
+    def _apply_shard(self, key: str, old_shard: Shard | None, new_shard: Shard | None) -> None:
+        node, _, name = key.partition("/")
         if node == self._election.node:
-            # The leader declared this node failed, or a write that timed out has landed late.
-            if new_shard != self._local_shards[int(index)]:
-                self._mark_dirty(int(index), _Priority.CONNECTION)
+            self._writer.check_key(name, new_shard)
             return
+        node, old_shard, new_shard = sys.intern(node), old_shard or {}, new_shard or {}
+        if name.startswith(LOG_PREFIX):
+            self._apply_log(node, key, old_shard, new_shard)
+            return
+        log_names = self._log_names.get(node, ())
         for loop_id in old_shard | new_shard:
-            if old_shard.get(loop_id) != new_shard.get(loop_id):
-                self._set_entry(loop_id, node, new_shard.get(loop_id))
+            if old_shard.get(loop_id) != new_shard.get(loop_id) and loop_id not in log_names:
+                self._update_entry(loop_id, node, new_shard.get(loop_id))
+
+    def _apply_log(self, node: str, key: str, old_changes: Shard, new_changes: Shard) -> None:
+        """The mirror already has the whole update, so a deleted key gives way to the final shard."""
+        log_names = self._log_names.setdefault(node, {})
+        for loop_id, entry in new_changes.items():
+            last_key = log_names.get(loop_id, "")
+            if last_key <= key or last_key not in self._mirror.values:
+                log_names[loop_id] = key
+                self._update_entry(loop_id, node, entry)
+        for loop_id in () if new_changes else old_changes:
+            if log_names.get(loop_id) == key:
+                del log_names[loop_id]
+                shard = self._mirror.values.get(f"{node}/{find_shard_index(loop_id)}", {})
+                self._update_entry(loop_id, node, shard.get(loop_id))
+        if not log_names:
+            del self._log_names[node]
+
+    def _update_entry(self, loop_id: str, node: str, entry: LoopPresence | None) -> None:
+        entries = self._entries.get(loop_id, {})
+        if entries.get(node) != entry:
+            self._set_entry(loop_id, node, entry)
+        elif entry:
+            entries[node] = entry  # The equal object of the mirror replaces that of a deleted key.
 
     def _set_entry(self, loop_id: str, node: str, entry: LoopPresence | None) -> None:
         entries = self._entries.setdefault(loop_id, {})

@@ -40,7 +40,7 @@ class LeaseHolders:
         self._election = election
         self._clock = clock
         self._get_topology = get_topology
-        self._connected_ids: dict[str, frozenset[int]] = {}  # By loop id.
+        self._connected_ids: dict[str, tuple[int, ...]] = {}  # By loop id. A set would take 216 bytes.
         self._departure_times: dict[str, dict[int, float]] = {}  # By loop id and process id; local time.
         presence.add_listener(self._apply_presence)
 
@@ -73,10 +73,10 @@ class LeaseHolders:
 
     def _apply_presence(self, loop_id: str) -> None:
         process_ids = self._presence.list_process_ids(loop_id)
-        for process_id in self._connected_ids.pop(loop_id, frozenset()) - process_ids:
+        for process_id in frozenset(self._connected_ids.pop(loop_id, ())) - process_ids:
             self._record_departure(loop_id, process_id)
         if process_ids:
-            self._connected_ids[loop_id] = process_ids
+            self._connected_ids[loop_id] = tuple(process_ids)
 
 
 class StopConfirmations:
