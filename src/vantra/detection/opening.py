@@ -9,7 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from vantra.detection.carry_over import list_unfinished_pairs, select_usable_pairs
-from vantra.detection.channel import VISIBLE_SCORE, ChannelState
+from vantra.detection.channel import CERTAIN_SCORE, VISIBLE_SCORE, ChannelState
 from vantra.detection.evidence import (
     TEST_DTYPE,
     ChannelModel,
@@ -29,7 +29,7 @@ from vantra.detection.readings.sensor import Sensor
 from vantra.detection.updates.estimation import list_response_times
 from vantra.fleet.model import Channel, Loop
 from vantra.fleet.topology import Topology
-from vantra.protocol.verdicts import ReceiverState, Verdict
+from vantra.protocol.verdicts import Effect, ReceiverState, Verdict
 
 
 @functools.lru_cache(maxsize=1)
@@ -73,6 +73,15 @@ def _start_sweep(model: ChannelModel) -> ChannelModel:
     )
 
 
+def _must_resolve(verdict: Verdict, effect: Effect) -> bool:
+    """Return whether only a bound below `effect` clears its test.
+
+    A further effect below `min_effect` may be noise that reached three standard errors in one of many tests.
+    """
+    min_size = min(effect.min_effect or 0.0, CERTAIN_SCORE * effect.effect_error)
+    return effect == verdict.list_effects()[0] or abs(effect.effect) >= min_size
+
+
 def _expect_effects(
     topology: Topology, channel: ChannelState, sender: int, verdict: Verdict | None, is_open: bool
 ) -> None:
@@ -87,7 +96,9 @@ def _expect_effects(
     if not effects:
         neighbor = replace(neighbor, lag=None, is_slower=None, is_confirmed=False)
     effects.reverse()  # Of a probe's two moments, the first is the stronger evidence.
-    neighbor.previous_effects = {x.probe_index: x.effect for x in effects}
+    neighbor.previous_effects = {
+        x.probe_index: x.effect for x in effects if verdict and _must_resolve(verdict, x)
+    }
     neighbor.size = max((abs(x.effect) for x in effects), default=0.0)
     if neighbor.largest_size:
         neighbors[sender] = neighbor

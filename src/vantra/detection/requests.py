@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 from vantra.detection.channel import CERTAIN_SCORE, ChannelState
 from vantra.detection.confirmation import budget
 from vantra.detection.confirmation.aligned import offer_aligned_train
+from vantra.detection.confirmation.priors import estimate_effect, get_previous_effect
 from vantra.detection.confirmation.raw_trains import is_train_paired, shape_raw_train
 from vantra.detection.confirmation.relayed_sizes import MAX_RELATIVE_ERROR, is_sizing_exposed
 from vantra.detection.confirmation.slots import can_use_slot
@@ -133,10 +134,8 @@ def select_unsized_tests(ledger: Ledger) -> dict[int, Suspect]:
 
 def _estimate_size(channel: ChannelState, test: int) -> float:
     """Return the multiple of `min_effect` for which a suspect's confirmation is sized."""
-    effect, score, failure_count = channel.tests[["effect", "score", "failure_count"]][test].item()
-    # A suspect was selected for its large estimate, which therefore exceeds its effect.
-    size = max(abs(effect) * (1 - 0.5 / score) / channel.min_effect, 0.5)
-    return float(max(size / 2**failure_count, min(size, 1.0)))
+    size = max(abs(estimate_effect(channel, test)) / channel.min_effect, 0.5)
+    return float(max(size / 2 ** int(channel.tests["failure_count"][test]), min(size, 1.0)))
 
 
 def _request_train(ledger: Ledger, suspect: Suspect) -> tuple[Any, ...]:
@@ -482,6 +481,9 @@ def build_payload(ledger: Ledger) -> bytes:
         exposed_trains=tuple(x for x in unsized if is_sizing_exposed(ledger, x)),
         grants=tuple(_request_grant(ledger, x) for x in suspects.values()),
         slot_requests=_list_slot_requests(ledger, suspects),
+        returning_suspects=tuple(
+            x for x, y in suspects.items() if get_previous_effect(ledger.channels[y.channel], y.test)
+        ),
         paired_trains=tuple(
             x for x, y in suspects.items() if is_train_paired(ledger.channels[y.channel], y.test)
         ),

@@ -108,6 +108,7 @@ class DemandPayload(msgspec.Struct, frozen=True, array_like=True, gc=False):
     aligned_trains: tuple[tuple[int, float, float], ...] = ()
     # A suspect's sender whose train a slot can replace, its effect over `min_effect`, and its level.
     slot_requests: tuple[tuple[int, float, float], ...] = ()
+    returning_suspects: tuple[int, ...] = ()  # Senders whose suspected response an earlier verdict lists.
 
 
 _PAYLOAD_DECODER = msgspec.msgpack.Decoder(DemandPayload)

@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 
 from vantra.detection.channel import ChannelState
 from vantra.detection.confirmation import budget, cfar
+from vantra.detection.confirmation.priors import estimate_effect
 from vantra.detection.evidence import Neighbor
 from vantra.detection.ledger import Ledger, Suspect
 from vantra.detection.model import kalman
@@ -39,12 +40,6 @@ MIN_EFFECT_ERROR, RELAY_DEVIATION = 0.2, 0.2
 DEGREES_OF_FREEDOM = 6  # Of a reading's Student t distribution.
 MAX_INNOVATION_SCORE = 2.5  # A larger innovation moves the prediction no further.
 MAX_READING_ERROR_CELLS = 0.5 + EARLIEST_WRITE_OFFSET
-
-
-def _estimate_effect(channel: ChannelState, test: int) -> float:
-    """Return it in units of the noise scale. A suspect was selected for an estimate above its effect."""
-    effect, score = channel.tests[["effect", "score"]][test].item()
-    return float(effect * (1 - 0.5 / max(score, 1.0)) / channel.model.noise.scale)
 
 
 def _has_plain_response(channel: ChannelState, test: int) -> bool:
@@ -89,7 +84,7 @@ def offer_aligned_train(ledger: Ledger, suspect: Suspect) -> tuple[int, float, f
     ):
         return None
     lag = channel.build_signal_model().get_lag(sender)
-    step = _estimate_effect(channel, suspect.test)
+    step = estimate_effect(channel, suspect.test) / noise.scale
     step *= lag.compute_step_responses(np.array([channel.trial_seconds / 2]), np.zeros(1)).item()
     trials = np.arange(USUAL_LEAD_COUNT + 1.0)
     score = (
@@ -131,7 +126,7 @@ def compute_log_ratios(
     """
     sender, error = channel.tests[["sender", "error"]][test].item()
     scale, lag = channel.model.noise.scale, channel.build_signal_model().get_lag(sender)
-    effect = _estimate_effect(channel, test)
+    effect = estimate_effect(channel, test) / scale
     effect_variance = max(error / scale, MIN_EFFECT_ERROR * abs(effect)) ** 2
     cells = boundaries.searchsorted(times) - 1
     values = (values - compute_median(values[: max(np.count_nonzero(cells < 0), 1)])) / scale

@@ -81,6 +81,7 @@ class Requests(NamedTuple):
     holds_relays: NDArray[np.bool_]  # It is a train for which all loops on the channel's resources hold.
     grants: NDArray[np.float32]  # The false-alarm budget for which a confirmation is sized.
     may_borrow: NDArray[np.bool_]  # It can be shorter with a larger grant.
+    is_returning: NDArray[np.bool_]  # See `DemandPayload.returning_suspects`.
     is_paired: NDArray[np.bool_]  # See `DemandPayload.paired_trains`.
     is_aligned: NDArray[np.bool_]  # It `holds_relays`, except for the loops that can align their trials.
 
@@ -260,8 +261,8 @@ class RoundDemand:
         is_carried = np.zeros(len(fleet.senders.values), bool)  # By pair.
         self._washout_cells = np.zeros((len(fleet.senders.values), 2), np.int32)  # By pair: screening, train.
         self._priorities = np.full(len(fleet.senders.values), UNMAPPED_PRIORITY, np.int32)  # By pair.
-        self._is_exposed, self._may_borrow, self._is_paired = np.zeros(
-            (3, len(fleet.senders.values)), bool
+        self._is_exposed, self._may_borrow, self._is_returning, self._is_paired = np.zeros(
+            (4, len(fleet.senders.values)), bool
         )  # By pair.
         self._grants = np.zeros(len(fleet.senders.values), np.float32)  # By pair.
         self.alignment_offers: dict[tuple[int, int], tuple[float, float]] = {}  # By receiver and sender.
@@ -296,6 +297,8 @@ class RoundDemand:
                         self.slot_requests[index, loop] = size, level
                     for sender in payload.exposed_trains:
                         self._is_exposed[fleet.senders.offsets[index] + sender] = True
+                    for sender in payload.returning_suspects:
+                        self._is_returning[fleet.senders.offsets[index] + sender] = True
                     for sender in payload.paired_trains:
                         self._is_paired[fleet.senders.offsets[index] + sender] = True
                     for sender, information, level in payload.aligned_trains:
@@ -413,6 +416,7 @@ class RoundDemand:
             (counts > 0) & ~self._is_exposed[pairs],
             (counts > 0) * self._grants[pairs],
             (counts > 0) & self._may_borrow[pairs],
+            (counts > 0) & self._is_returning[pairs],
             (counts > 0) & self._is_paired[pairs],
             np.zeros(len(rows), bool),
         )

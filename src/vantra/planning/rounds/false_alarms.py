@@ -16,7 +16,10 @@ from vantra.planning.rounds.request import FalseAlarmFunds
 from vantra.protocol.verdicts import ReceiverDemand
 
 MAX_LOAN = 0.25  # A level of 0.2. Beyond it, a train's references and settling take longer than its cells.
-# Loans are limited so that at most this fraction of the reported couplings is expected to be false.
+# A response that two sweeps have shown is rarely false, so its loan does not wait for detections. It grows in
+# proportion to the train beyond this length, because the cells that a higher level saves do too.
+MAX_RETURNING_LOAN, SHORT_TRAIN_CELLS = 0.6, 10
+# Other loans are limited so that at most this fraction of the reported couplings is expected to be false.
 MAX_FALSE_FRACTION = 0.01
 LENT_SHARE = 0.7  # Of the balance, in one round. The rest remains for the receivers' own requests.
 GRANTED_SHARE = 0.9  # With those requests. A reopened pair has no other budget, so some always remains.
@@ -38,17 +41,23 @@ def summarize_funds(demands: Iterable[ReceiverDemand], sweep_id: int) -> FalseAl
 def lend_budget(fleet: FleetArrays, funds: FalseAlarmFunds, requests: Requests) -> Requests:
     """Return `requests` with the loans in their grants, and with the trains that suffice at those levels."""
     count = min(float(requests.may_borrow.sum()), len(fleet.loop_ids) / LOOPS_PER_CONFIRMATION)
-    loan = min(funds.max_loan, LENT_SHARE * funds.balance / max(count, 1))
-    rows = np.flatnonzero(requests.may_borrow & (requests.grants < loan))
-    if not len(rows):
+    share, rows = LENT_SHARE * funds.balance / max(count, 1), np.flatnonzero(requests.may_borrow)
+    returning_loans = min(share, MAX_LOAN) * (requests.cells[rows] / SHORT_TRAIN_CELLS).clip(min=1)
+    loans = np.where(
+        requests.is_returning[rows], returning_loans.clip(max=MAX_RETURNING_LOAN), min(share, funds.max_loan)
+    )
+    is_larger = loans > requests.grants[rows]
+    if not is_larger.any():
         return requests
+    rows, loans = rows[is_larger], loans[is_larger]
+    levels = loans / (1 + loans)
     counts, min_counts = requests.cell_counts.copy(), requests.min_cell_counts.copy()
     grants, cells = requests.grants.copy(), requests.cells.copy()
     debits = grants[rows] + fleet.settings.false_alarm_rate  # At least those for which they are sized.
-    ratios = compute_needed_deflection(loan / (1 + loan)) / compute_needed_deflection(debits / (1 + debits))
-    min_counts[rows] = np.minimum(min_counts[rows], count_min_cells(loan / (1 + loan)))
+    ratios = compute_needed_deflection(levels) / compute_needed_deflection(debits / (1 + debits))
+    min_counts[rows] = np.minimum(min_counts[rows], [count_min_cells(x) for x in levels.tolist()])
     needed_counts = np.ceil((counts[rows] - FITTED_TERM_COUNT) * ratios.clip(max=1) ** 2) + FITTED_TERM_COUNT
-    counts[rows], grants[rows] = np.maximum(needed_counts, min_counts[rows]), loan
+    counts[rows], grants[rows] = np.maximum(needed_counts, min_counts[rows]), loans
     cells[rows] = counts[rows] * requests.width_cells[rows]
     return requests._replace(grants=grants, cell_counts=counts, min_cell_counts=min_counts, cells=cells)
 
