@@ -122,5 +122,12 @@ class ResponseSweep(ChangingSweep):
         }
 
 
+def assert_coupled_or_kept_open(sweep, round_count):
+    """After `round_count` rounds, "a" is coupled to "b", or a rule keeps that measured pair open."""
+    verdict = sweep.run_rounds(round_count).get(("a", "b"))
+    estimate = sweep.states["b"].estimates.get("a")
+    assert verdict.coupled if verdict else estimate and estimate.open_rules, (verdict, estimate)
+
+
 def find_effect(verdict, probe_index, moment="mean"):
     return next((x for x in verdict.effects if (x.probe_index, x.moment) == (probe_index, moment)), None)

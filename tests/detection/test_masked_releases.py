@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.detection.response_plant import Response, ResponseSweep, find_effect
+from tests.detection.response_plant import Response, ResponseSweep, assert_coupled_or_kept_open, find_effect
 from tests.detection.test_washouts import WITHIN_TRIALS
 from vantra.protocol.records import Lease, LeaseState, VoidReason
 
@@ -52,8 +52,7 @@ def test_washout_that_no_trial_preceded_covers_no_look_at_another_level(ramp_per
     for seed in range(10):
         sweep = IntermittentTunerSweep(seed)
         sweep.plant.ramp_per_hour = ramp_per_hour
-        verdict = sweep.run_rounds(5).get(("a", "b"))
-        assert not verdict or verdict.coupled, seed
+        assert_coupled_or_kept_open(sweep, 5)
 
 
 def test_small_late_release_is_usually_confirmed_and_otherwise_within_the_stated_bound():

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.detection.response_plant import Response, ResponseSweep, find_effect
+from tests.detection.response_plant import Response, ResponseSweep, assert_coupled_or_kept_open, find_effect
 
 WITHIN_TRIALS = {"knee": 0.3, "saturation": 0.3}
 
@@ -11,8 +11,7 @@ WITHIN_TRIALS = {"knee": 0.3, "saturation": 0.3}
 def test_release_that_outlasts_a_washout_is_not_cleared():
     for seed in range(3):
         sweep = ResponseSweep("ab", [Response("ab", 50, release=120, knee=0.3, saturation=0.3)], seed)
-        verdict = sweep.run_rounds(12).get(("a", "b"))
-        assert not verdict or verdict.coupled
+        assert_coupled_or_kept_open(sweep, 12)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="small_late_release_cleared")
@@ -34,5 +33,4 @@ def test_immediate_part_and_late_release_of_one_probe_are_sized_together():
 def test_delayed_timeouts_are_not_cleared_on_a_channel_without_timeouts_at_neutral():
     response = Response("ab", outlier_rate=0.6, delay=16)
     for seed in range(10):
-        verdict = ResponseSweep("ab", [response], seed).run_rounds(12).get(("a", "b"))
-        assert not verdict or verdict.coupled, (seed, verdict)
+        assert_coupled_or_kept_open(ResponseSweep("ab", [response], seed), 12)

@@ -5,7 +5,13 @@ import random
 import numpy as np
 import pytest
 
-from tests.detection.response_plant import TIMEOUT_VALUE, Response, ResponseSweep, find_effect
+from tests.detection.response_plant import (
+    TIMEOUT_VALUE,
+    Response,
+    ResponseSweep,
+    assert_coupled_or_kept_open,
+    find_effect,
+)
 from tests.detection.test_error_codes import learn_values
 from vantra.detection.model.value_rates import RateModel
 
@@ -52,10 +58,7 @@ def test_late_release_of_timeouts_is_not_cleared_on_a_channel_with_timeouts_at_n
     response, timeout_rate, seed_count
 ):
     for seed in range(seed_count):
-        verdict = (
-            ResponseSweep("ab", [response], seed, timeout_rate=timeout_rate).run_rounds(14).get(("a", "b"))
-        )
-        assert not verdict or verdict.coupled, (seed, verdict)
+        assert_coupled_or_kept_open(ResponseSweep("ab", [response], seed, timeout_rate=timeout_rate), 14)
 
 
 def test_first_late_timeout_keeps_the_pair_open():
