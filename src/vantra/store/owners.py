@@ -6,6 +6,7 @@ import msgspec
 
 from vantra.experiment.demand import LagReport
 from vantra.planning.sweeps.component_progress import ComponentProgress
+from vantra.planning.sweeps.partitions import UNASSIGNED
 from vantra.store.chunks import list_chunked_deletes, resolve_chunked, save_chunked
 from vantra.store.codec import Codec, SkipCorruptRecord
 from vantra.store.interface import MAX_TRANSACTION_OPERATIONS, Compare, Delete, Put, Store
@@ -24,13 +25,16 @@ class OwnerRecord(msgspec.Struct, frozen=True):
     number_count: int  # Of all owners.
     unix_offset: float  # The leader's, so that one wall clock decides when a blackout is.
     generation: int  # A new one makes the owner check its finished partitions again.
-    # A change of these three alone causes no write.
+    # A change of these two alone causes no write.
     fleet_version: int = 0  # It plans for no earlier version.
     owner_index: int = 0
-    owner_count: int = 1
+
+    @property
+    def own_count(self) -> int:
+        return sum(x != UNASSIGNED for x in self.numbers)
 
     def has_same_work(self, other: "OwnerRecord") -> bool:
-        return msgspec.structs.astuple(self)[:-3] == msgspec.structs.astuple(other)[:-3]
+        return msgspec.structs.astuple(self)[:-2] == msgspec.structs.astuple(other)[:-2]
 
 
 class BorderRequest(msgspec.Struct, frozen=True, array_like=True):

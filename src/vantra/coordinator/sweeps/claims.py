@@ -33,14 +33,14 @@ class StartSchedule:
     def __init__(self) -> None:
         self._start_times: dict[str, float] = {}  # By partition id.
         self._last_start = "", -math.inf, 0.0  # Its partition id, its time and its interval.
-        self._slot_index, self._slot_count, self._origin = 0, 1, -math.inf
+        self._slot_index, self._stride, self._origin = 0, 1.0, -math.inf
 
-    def set_slot(self, index: int, count: int, now: float) -> None:
-        """Take every `count`-th start from the `index`-th on, because other processes schedule the rest."""
-        self._slot_index, self._slot_count, self._origin = index, count, now
+    def set_slot(self, index: int, stride: float) -> None:
+        """Take one in `stride` starts from the `index`-th on, because other processes schedule the rest."""
+        self._slot_index, self._stride = index, stride
 
-    def set_window_start(self, time: float) -> None:
-        """Count the slots from `time`, at which a blackout ends."""
+    def set_origin(self, time: float) -> None:
+        """Count the slots from `time`, at which the sweep starts or resumes, or a blackout ends."""
         self._origin = max(self._origin, time)
 
     def schedule_start(self, partition_id: str, earliest_time: float, interval_seconds: float) -> float:
@@ -53,7 +53,7 @@ class StartSchedule:
             # A partition that could not use its interval does not wait for the end of it.
             time = max(
                 earliest_time,
-                last_time + self._slot_count * last_seconds * (last_id != partition_id),
+                last_time + self._stride * last_seconds * (last_id != partition_id),
                 self._origin + self._slot_index * interval_seconds if self._slot_index else -math.inf,
             )
             self._start_times[partition_id], self._last_start = time, (partition_id, time, interval_seconds)

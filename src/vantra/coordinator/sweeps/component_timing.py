@@ -124,7 +124,7 @@ class ComponentTiming:
             and self.find_last_hold_end() + rest_seconds < time
         ):
             if time > self.cluster.service_clock.get_time():
-                starts.set_window_start(time)
+                starts.set_origin(time)
             cycle_seconds = self.component.max_hold_seconds + rest_seconds
             interval_seconds = cycle_seconds * receiver_count / len(topology.loops)
             latest_time = min(window[1], self.find_deadline()) - cycle_seconds

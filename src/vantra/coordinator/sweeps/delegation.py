@@ -139,7 +139,6 @@ class OwnerDelegation:
                 self._generation,
                 context.fleet.version,
                 index,
-                len(shares),
             )
             if not ((old := self._records.get(process_id, (None, 0))[0]) and old.has_same_work(record)):
                 changes[process_id] = record

@@ -190,9 +190,10 @@ class PartitionOwner:
 
     def _apply_record(self, record: OwnerRecord) -> None:
         old, self._record = self._record, record
+        starts = self._rounds.reservations.starts
+        starts.set_slot(record.owner_index, max(record.number_count, 1) / max(record.own_count, 1))
         if not old or old.control_revision != record.control_revision:
-            now = self._cluster.service_clock.get_time()
-            self._rounds.reservations.starts.set_slot(record.owner_index, record.owner_count, now)
+            starts.set_origin(self._cluster.service_clock.get_time())
         if old and (old.cut_checksum != record.cut_checksum or not set(old.numbers) <= set(record.numbers)):
             self._lag_totals.clear()
 

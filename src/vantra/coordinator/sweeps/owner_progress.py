@@ -14,7 +14,6 @@ from vantra.planning.rounds.policies import LagTotals, sum_couplings
 from vantra.planning.sweeps.component_progress import merge_progress
 from vantra.planning.sweeps.effort import ComponentEffort
 from vantra.planning.sweeps.overrun import select_largest_overrun
-from vantra.planning.sweeps.partitions import UNASSIGNED
 from vantra.protocol.sweeps import Sweep, SweepCost
 from vantra.store.codec import SkipCorruptRecord
 from vantra.store.mirror import follow_prefix
@@ -63,7 +62,7 @@ class OwnerProgress(ProgressPublisher):
         )
         status = replace(
             self.status,
-            number_count=sum(x != UNASSIGNED for x in self._record.numbers),
+            number_count=self._record.own_count,
             fleet_version=min([self._context.fleet.version, *self._list_fleet_versions()]),
             is_finished=self.is_finished,
             progress=progress,
@@ -88,9 +87,7 @@ class OwnerProgress(ProgressPublisher):
 
     def _apply_statuses(self) -> None:
         others = [y for x, y in sorted(self.statuses.values.items()) if x != self._cluster.election.node]
-        number_count = sum(x != UNASSIGNED for x in self._record.numbers) + sum(
-            x.number_count for x in others
-        )
+        number_count = self._record.own_count + sum(x.number_count for x in others)
         self._reservations.set_remote_requests(
             {x: request for status in others for x, request in status.requests.items()},
             max(0, self._record.number_count - number_count),
