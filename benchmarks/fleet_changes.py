@@ -75,7 +75,10 @@ async def run_benchmark(directory, arguments):
         fleet, round(arguments.rate * arguments.seconds), random.Random(arguments.seed)
     )
     gc.freeze()
-    async with LocalCluster(directory, worker_count=arguments.workers) as cluster, AsyncExitStack() as stack:
+    async with (
+        LocalCluster(directory, worker_count=arguments.workers, has_planners=arguments.planners) as cluster,
+        AsyncExitStack() as stack,
+    ):
         clients = [
             await stack.enter_async_context(ApiClient([endpoint], cluster.operator_credential))
             for endpoint in cluster.endpoints
@@ -106,6 +109,7 @@ def main():
     parser.add_argument("--rate", type=float, default=10.0, help="Changes a second.")
     parser.add_argument("--seconds", type=float, default=60.0)
     parser.add_argument("--workers", type=int, default=1, help="For each of the three nodes.")
+    parser.add_argument("--planners", action="store_true", help="Add a planner process to each node.")
     parser.add_argument("--sweep", action="store_true")
     parser.add_argument("--seed", type=int, default=0)
     with tempfile.TemporaryDirectory() as directory:

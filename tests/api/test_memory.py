@@ -30,7 +30,7 @@ def count_sockets():
 def create_coordinator(plan):
     return SimpleNamespace(
         service_clock=SimpleNamespace(get_time=asyncio.get_running_loop().time, speed=1.0),
-        rounds=SimpleNamespace(rounds={1: SimpleNamespace(index=SimpleNamespace(plan=plan))}),
+        rounds=SimpleNamespace(rounds={1: SimpleNamespace(outline=plan, is_loaded=True)}),
     )
 
 

@@ -229,3 +229,34 @@ def test_documented_example_is_valid():
     manual = (Path(__file__).parents[2] / "docs" / "fleet.md").read_bytes()
     fleet = parse_fleet(manual.split(b"```yaml")[1].split(b"```")[0])
     assert [loop.id for loop in fleet.loops] == ["cooling-7", "cooling-8", "feed-monitor"]
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        '{"loops": [LOOP, {"id": "b", "resources": ["r"], "channels": [{"id": "x"}]}], RESOURCES}',
+        '\ufeff{RESOURCES, "loops": [LOOP]}',
+        "{resources: [{id: r}], loops: [LOOP]}",
+        '{RESOURCES, "loops": [LOOP], "loops": [LOOP]}',
+        '{RESOURCES, "loops": [LOOP, {"id": "b", "id": "c", "resources": ["r"]}]}',
+        '{RESOURCES, "loops": [LOOP, {"id": "b", "resources": ["r"], "colour": 1}]}',
+        '{RESOURCES, "loops": [LOOP, LOOP]}',
+        '{"resources": [LOOP], "loops": [LOOP]}',
+        '{RESOURCES, "loops": {"a": LOOP}}',
+        '{RESOURCES, "loops": [LOOP], "setings": {}}',
+    ],
+)
+def test_fleet_that_is_parsed_in_batches_has_the_same_result_or_error(text, monkeypatch):
+    loop = '{"id": "a", "resources": ["r"], "channels": [{"id": "x"}]}'
+    data = text.replace("LOOP", loop).replace("RESOURCES", '"resources": [{"id": "r"}]').encode()
+
+    def parse_or_describe():
+        try:
+            return parse_fleet(data)
+        except DocumentError as error:
+            return str(error)
+
+    expected = parse_or_describe()
+    monkeypatch.setattr("vantra.fleet.loading.MIN_BATCHED_BYTES", 0)
+    monkeypatch.setattr("vantra.fleet.loading.LOOPS_PER_BATCH", 1)
+    assert parse_or_describe() == expected

@@ -25,6 +25,7 @@ ROUND_MARGIN_SECONDS = 2.0
 MAX_DELAY_SECONDS = 400.0
 # Each round's buffers are spread over other free pages of the heap, which stay resident until a trim.
 TRIM_INTERVAL_SECONDS = 30.0
+MAX_TRIM_INTERVAL_COUNT = 60  # The rounds of several partitions leave no gap.
 
 
 async def _trim_heap() -> None:
@@ -45,9 +46,11 @@ class MemoryReclaimer:
 
     async def _trim_periodically(self) -> None:
         while True:
-            await asyncio.sleep(TRIM_INTERVAL_SECONDS * random.uniform(0.5, 1.5))
-            if not (self._is_serving and self._is_round_near()):
-                await _trim_heap()
+            for _ in range(MAX_TRIM_INTERVAL_COUNT):
+                await asyncio.sleep(TRIM_INTERVAL_SECONDS * random.uniform(0.5, 1.5))
+                if not (self._is_serving and self._is_round_near()):
+                    break
+            await _trim_heap()
 
     async def _collect_periodically(self) -> None:
         interval_seconds = SERVER_COLLECTION_SECONDS if self._is_serving else PLANNER_COLLECTION_SECONDS

@@ -20,6 +20,7 @@ from vantra.cluster.etcd.compaction import compact_periodically
 from vantra.cluster.etcd.peer_proxy import PROXIED_HOST, get_proxy_environment, start_peer_proxy
 from vantra.cluster.initialization import PORTS_PER_NODE, initialize_cluster
 from vantra.cluster.process import POLL_SECONDS, ManagedProcess, reserve_port
+from vantra.coordinator.membership.election import CoordinatorRole
 from vantra.store.etcd import EtcdStore
 from vantra.store.interface import StoreError
 
@@ -60,7 +61,7 @@ class LocalCluster:
     `route_link` is called once for each directed link, between coordinators (`node-0`), members
     (`node-0.etcd`) and `CLIENT_NAME`. With `worker_count` 0, only etcd runs. A killed process stays down
     until its `start` is called. A member restarts on its disk as it is: recovery from a replaced disk
-    needs `vantra node`.
+    needs `vantra node`. With `has_planners`, each node also has a planner process, as on 4 cores or more.
     """
 
     def __init__(
@@ -70,6 +71,7 @@ class LocalCluster:
         speed: float = 1.0,
         node_count: int = 3,
         worker_count: int = 1,
+        has_planners: bool = False,
         route_link: LinkRouter | None = None,
     ) -> None:
         self.directory = directory
@@ -83,6 +85,8 @@ class LocalCluster:
         self._speed = speed
         self._node_count = node_count
         self._worker_count = worker_count
+        self._roles = [CoordinatorRole.SERVER if has_planners else CoordinatorRole.COMBINED] * worker_count
+        self._roles += [CoordinatorRole.PLANNER] * has_planners
         self._route_link = route_link
         self._resources = AsyncExitStack()
 
@@ -203,8 +207,9 @@ class LocalCluster:
                 log_path=config.directory / f"worker-{index}.log",
                 etcd_endpoints=etcd_endpoints,
                 peer_urls=peer_urls,
+                role=role,
             )
-            for index in range(self._worker_count)
+            for index, role in enumerate(self._roles)
         ]
         return LocalCoordinator(config.name, workers)
 

@@ -66,6 +66,18 @@ class FleetRegistry(Observable[[]]):
             except StoreError:
                 await asyncio.sleep(RETRY_SECONDS)
 
+    async def prepare_requests(self) -> None:
+        """Return once the first change of a large fleet on this worker is as fast as the later ones."""
+        has_changed = asyncio.Event()
+        self.add_listener(has_changed.set)
+        try:
+            while len(self.topology.loops) < MIN_LAYERED_SIZE:
+                await has_changed.wait()
+                has_changed.clear()
+        finally:
+            self.remove_listener(has_changed.set)
+        await self.requests.prepare_validation(self.topology)
+
     async def wait_until_loaded(self) -> None:
         await self._is_loaded.wait()
 

@@ -88,6 +88,9 @@ class FleetRequests:
         self._validator = PatchValidator()
         self._lock = asyncio.Lock()  # Concurrent requests of this process would only fail each other's saves.
 
+    async def prepare_validation(self, topology: Topology) -> None:
+        await self._run_blocking(self._validator.count_sizes, topology)
+
     async def load_newest(self) -> NewestFleet:
         queue = await self._queue.load_queue()
         current, pending = await self._resolve_head(queue.head, queue.head_guard), queue.merge_patches()

@@ -373,6 +373,8 @@ class Coordinator:
                     partial(share_sweep_opening, self.receivers, self.fleets),
                 ):
                     group.create_task(supervise_job(job))
+                if self._role is not CoordinatorRole.PLANNER:
+                    group.create_task(supervise_job(self.fleets.prepare_requests))
                 if self._role is not CoordinatorRole.SERVER:  # Every node has a worker with another role.
                     for job in (
                         self.reconciler.run,

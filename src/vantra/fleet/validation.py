@@ -86,12 +86,21 @@ class PatchValidator:
         resources = {resource for loop in patch.loops.values() if loop for resource in loop.resources}
         receiver_ids = sorted({x for resource in resources for x in new.receivers_by_resource[resource]})
         with self._lock:
-            for loop_id in new.list_changed_loops(self._topology):
-                for loops, sign in ((self._topology.loops, -1), (new.loops, 1)):
-                    if loop_id in loops:
-                        self._sizes.add_loop(loops[loop_id], sign)
-            self._topology = new
+            self._set_topology(new)
             self._sizes.check_limits([new.loops[x] for x in receiver_ids], len(new.loops))
+
+    def count_sizes(self, topology: Topology) -> None:
+        """Do the work of the first patch ahead, which takes a time in proportion to the fleet."""
+        with self._lock:
+            self._set_topology(topology)
+
+    def _set_topology(self, new: Topology) -> None:
+        for loop_id in new.list_changed_loops(self._topology):
+            for loops, sign in ((self._topology.loops, -1), (new.loops, 1)):
+                if loop_id in loops:
+                    self._sizes.add_loop(loops[loop_id], sign)
+        self._topology = new
+        self._sizes.update_totals()
 
 
 def _find_patch_problems(topology: Topology, patch: FleetPatch) -> Iterator[str]:
@@ -148,12 +157,12 @@ class _FleetSizes:
                 self._own_test_counts[resource] += probe_count
 
     def check_limits(self, receivers: Sequence[Loop], loop_count: int) -> None:
-        self._update_totals()
+        self.update_totals()
         raise_problems(self._find_member_problems())
         raise_problems(problem for loop in receivers for problem in self._find_receiver_problems(loop))
         raise_problems(self._find_test_count_problems(loop_count))
 
-    def _update_totals(self) -> None:
+    def update_totals(self) -> None:
         for x in self._changed_resources:
             member_count = self._member_counts[x]
             pair_count = member_count * (member_count - 1)

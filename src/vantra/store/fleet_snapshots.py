@@ -24,7 +24,7 @@ class _SplitFleet(msgspec.Struct, forbid_unknown_fields=True):
 
     resources: tuple[Resource, ...]
     loops: list[msgspec.Raw]
-    settings: Settings = Settings()
+    settings: Settings = Fleet((), ()).settings  # An encoder omits only this very object.
 
 
 class _SplitRecord(FleetHistory, frozen=True):

@@ -11,7 +11,7 @@ from vantra.api.schemas import Identifier, Input, Owner
 from vantra.coordinator.owner_requests import BuildEdit
 from vantra.documents.loading import parse_document
 from vantra.fleet.edits import FleetEdit, select_owner_fleet
-from vantra.fleet.loading import MAX_FLEET_BYTES, parse_fleet
+from vantra.fleet.loading import LOOPS_PER_BATCH, MAX_FLEET_BYTES, parse_fleet
 from vantra.fleet.model import Fleet
 from vantra.planning.sweeps.scope import get_loop
 from vantra.protocol.views import FleetUpdate
@@ -47,7 +47,16 @@ async def get_fleet(context: RequestContext, query: FleetSelection) -> Fleet:
     """
     fleets, owner = context.coordinator.fleets, _select_owner(context, query.owner)
     fleet = (await (fleets.requests.load_newest() if query.newest else fleets.load_current())).topology.fleet
-    return select_owner_fleet(fleet, owner) if owner else fleet
+    return await _encode_loops(select_owner_fleet(fleet, owner) if owner else fleet)
+
+
+async def _encode_loops(fleet: Fleet) -> Fleet:
+    """Return a fleet that is only fit for encoding. One call for 150,000 loops would block for a second."""
+    batches = []
+    for start in range(0, len(fleet.loops), LOOPS_PER_BATCH):
+        batches.append(msgspec.json.encode(fleet.loops[start : start + LOOPS_PER_BATCH])[1:-1])
+        await asyncio.sleep(0)
+    return msgspec.structs.replace(fleet, loops=msgspec.Raw(b"[%b]" % b",".join(batches)))
 
 
 @routes.register_route("GET", "/v1/fleet/loop", READERS, serves_owners=True)

@@ -3,8 +3,9 @@
 import asyncio
 import heapq
 import sys
+import zlib
 from collections import OrderedDict, deque
-from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Sequence, ValuesView
 from dataclasses import dataclass
 
 import msgspec
@@ -21,9 +22,13 @@ MAX_CACHED_RANKINGS = 256
 MAX_CACHED_KEYS_PER_COUPLING = 6
 # A ranking that is further behind is built again outside the event loop.
 MAX_UPDATED_ROWS = 500
+# Compression halves a row. Each lookup decompresses the whole row, so a longer one stays as it is.
+MAX_COMPRESSED_ROW_LENGTH = 16
 
 RankFunction = Callable[[Verdict], RankKey | None]  # None omits the coupling.
 
+_WINDOW_BITS = -12  # Without a header. A small window takes less time to set up.
+_split_verdicts = msgspec.msgpack.Decoder(list[msgspec.Raw]).decode
 _decode_verdict = msgspec.msgpack.Decoder(Verdict).decode
 
 
@@ -34,12 +39,24 @@ class Row(Mapping[str, Verdict]):
 
     def __init__(self, couplings: Sequence[Verdict] = ()) -> None:
         self._senders = tuple([sys.intern(verdict.sender) for verdict in couplings])
-        self._values = tuple(map(msgspec.msgpack.encode, couplings))
+        self._values: tuple[bytes, ...] | bytes = tuple(map(msgspec.msgpack.encode, couplings))
+        if 0 < len(couplings) <= MAX_COMPRESSED_ROW_LENGTH:
+            self._values = zlib.compress(msgspec.msgpack.encode(couplings), zlib.Z_BEST_SPEED, _WINDOW_BITS)
 
     def __getitem__(self, sender: str) -> Verdict:
         if sender not in self._senders:
             raise KeyError(sender)
-        return _decode_verdict(self._values[self._senders.index(sender)])
+        return _decode_verdict(self._list_encoded_verdicts()[self._senders.index(sender)])
+
+    def values(self) -> ValuesView[Verdict]:
+        return dict(
+            zip(self._senders, map(_decode_verdict, self._list_encoded_verdicts()), strict=True)
+        ).values()
+
+    def _list_encoded_verdicts(self) -> Sequence[bytes | msgspec.Raw]:
+        if isinstance(self._values, tuple):
+            return self._values
+        return _split_verdicts(zlib.decompress(self._values, _WINDOW_BITS))
 
     def __contains__(self, sender: object) -> bool:
         return sender in self._senders
