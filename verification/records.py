@@ -43,12 +43,21 @@ class Hold(msgspec.Struct, array_like=True):
     confirmations: list[str] = []  # Experiment ids.
 
 
+class Train(msgspec.Struct, array_like=True):
+    start: float
+    cell_seconds: float
+    cell_count: int
+    probe_index: int
+    opposite_probe_index: int | None = None  # In a paired train, the other cells push it.
+    gap_seconds: float = 0.0  # The neutral end of each cell of a paired train.
+
+
 class Experiment(msgspec.Struct, array_like=True):
     id: str
     sender: str
     pulses: list[tuple[float, float, int]]  # Start, end and probe.
     amplitude: float = 1
-    train: tuple[float, float, int, int] | None = None  # Start, cell duration, cell count and probe.
+    train: Train | None = None
 
 
 class Message(msgspec.Struct, omit_defaults=True):

@@ -18,6 +18,7 @@ from verification.records import (
     Observation,
     Recording,
     Request,
+    Train,
     Verdict,
 )
 from verification.report import check_history
@@ -41,7 +42,7 @@ class HistoryBuilder:
             self.add_hold(loop, 1000, 1600)
         self.add_experiment("a", 10, 1100, 1160)
         self.add_experiment("b", 20, 1300, 1360)
-        self.train = Experiment("1-1090", "a", [(1100, 1160, 0)], train=(1070, 30, 4, 0))
+        self.train = Experiment("1-1090", "a", [(1100, 1160, 0)], train=Train(1070, 30, 4, 0))
         self.add_message(
             900, "a", "Assignment", round_id=1, hold=Hold("a", 1000, 1600), experiments=[self.train]
         )

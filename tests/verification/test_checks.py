@@ -1,10 +1,25 @@
 """Each check fails on a history that breaks its promise, and accepts what the promise allows."""
 
+import msgspec
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from tests.verification.histories import COUPLED, UNCOUPLED, HistoryBuilder
-from verification.records import Actuation, AgentEvent, Injection, Observation, Request, Scan
+from vantra.experiment.trains import draw_pulses
+from vantra.protocol import rounds
+from vantra.protocol.rounds import TrainDesign
+from verification.checks.evidence import _is_balanced_train
+from verification.records import (
+    Actuation,
+    AgentEvent,
+    Experiment,
+    Injection,
+    Observation,
+    Request,
+    Scan,
+    Train,
+)
 
 CASES = []
 
@@ -443,7 +458,12 @@ def confirm_by_screening_pulse(history):
 
 @expect_failures("P6 confirmations")
 def confirm_by_unbalanced_train(history):
-    history.train.train = (1070, 30, 6, 0)
+    history.train.train = Train(1070, 30, 6, 0)
+
+
+@expect_failures("P6 confirmations")
+def confirm_by_paired_train_without_its_opposite_pulses(history):
+    history.train.train = Train(1070, 30, 4, 0, opposite_probe_index=1)
 
 
 @expect_failures("P6 false alarms")
@@ -646,3 +666,9 @@ def test_full_node_that_acknowledges_writes_has_not_failed_yet(kind, status, exp
     history.events.append(AgentEvent(2006, "b", "closed"))
     history.add_message(2007, "b", "Welcome")
     assert history.build_report().failovers[0].agent_seconds == expected_seconds
+
+
+def test_drawn_trains_are_decoded_and_count_as_balanced():
+    for design in (TrainDesign(0.0, 60.0, 8, 2), TrainDesign(0.0, 60.0, 8, 2, 3, 15.0)):
+        planned = rounds.Experiment("1-0", "a", draw_pulses(design, np.random.default_rng(0)), train=design)
+        assert _is_balanced_train(msgspec.json.decode(msgspec.json.encode(planned), type=Experiment))

@@ -107,8 +107,12 @@ def check_confirmations(history: History) -> Iterator[str]:
 def _is_balanced_train(experiment: Experiment | None) -> bool:
     if experiment is None or experiment.train is None:
         return False
-    _, cell_seconds, cell_count, _ = experiment.train
-    return round(2 * sum(end - start for start, end, _ in experiment.pulses) / cell_seconds) == cell_count
+    train, seconds = experiment.train, defaultdict[int, float](float)
+    for start, end, probe_index in experiment.pulses:
+        seconds[probe_index] += end - start
+    pulse_seconds = train.cell_seconds - train.gap_seconds
+    expected = dict.fromkeys({train.probe_index, train.opposite_probe_index} - {None}, train.cell_count)
+    return {probe_index: round(2 * x / pulse_seconds) for probe_index, x in seconds.items()} == expected
 
 
 def _list_reported_pulses(
