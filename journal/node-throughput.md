@@ -64,6 +64,22 @@ requests are then 60 ms apart instead of 15. The fleet's head is read with the r
 **etcd's leadership follows the faster disk.** The leader's node compares the members' mean log flushes. The repair of damaged members relies on an intact leader, so the successor must have the same data hash.
 With 20 ms added to each flush of the leader, it moved after 90 s, and a follower's median write fell from 33 to 5 ms. Two writes in flight failed after 0.3 s. A slow processor alone does not move it.
 
+## On separate machines
+
+One run of 4b0a7e58 had 40,000 loops (seed 80041) at speed 40 and 100 readers, on five virtual machines of 8 cores. It still used `SCHED_IDLE`, and readers' requests 15 ms apart.
+One node had half of its cores for the last 80 s. The run saved **226 analyses a second, and 280 in its best minute**, with over 10,000 waiting. In that minute:
+
+| | detector | workers | etcd | idle |
+| --- | --- | --- | --- | --- |
+| A node's cores | 2.3 to 4.2 | 1.3 to 1.7 | 0.6 to 1.1 | 0.4 to 1.0 |
+| CPU time of all nodes for each analysis, ms | 62 | 26 | 15 | |
+
+- The nodes ran the detector 29 to 79 times a second. The slowest lost 2.5 cores to other guests, and its work went to the others.
+- With the same cores for the detector, 400 a second need it to take 43 ms there.
+- etcd committed 860 entries a second, and about 800 before any lease or analysis, so most are the readers'. The disks wrote 0.44 MB for each analysis.
+- Rounds voided 0% to 20% of their experiments, mostly for late grants. Those coincided with that slow node, and with compactions, which held a slow disk's member for up to three quarters
+  of the time. Each step of 250 keys flushes the database. Larger steps were not tried.
+
 ## Not built
 
 - **ReadIndex on fixed versions of etcd.** It saves a quarter of a read's CPU time, or 0.06 cores of a member at 350 reads a second, and lowers the median from 8 to 4 ms.
