@@ -78,7 +78,8 @@ One node had half of its cores for the last 80 s. The run saved **226 analyses a
 - With the same cores for the detector, 400 a second need it to take 43 ms there.
 - etcd committed 860 entries a second, and about 800 before any lease or analysis, so most are the readers'. The disks wrote 0.44 MB for each analysis.
 - Rounds voided 0% to 20% of their experiments, mostly for late grants. Those coincided with that slow node, and with compactions, which held a slow disk's member for up to three quarters
-  of the time. Each step of 250 keys flushes the database. Larger steps were not tried.
+  of the time. Each step of 250 keys flushes the database. With steps of 1,000, a local compaction of 200,000 keys took 3.7 s instead of 13 and half the flush time,
+  but the slowest write took 92 and 165 ms instead of 46 and 50. So the steps stay.
 
 ## Not built
 
