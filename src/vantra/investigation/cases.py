@@ -19,6 +19,7 @@ class Case(NamedTuple):
     requested_senders: tuple[str, ...] = ()
     # By sender, the channel and size of its largest harmful effect on the map. The largest comes first.
     map_effects: Mapping[str, tuple[str, float]] = {}
+    failed_senders: frozenset[str] = frozenset()  # A randomized test of each has failed, and none has passed.
 
     def get_channel(self, channel_id: str) -> Channel | None:
         return next((x for x in self.channels if x.id == channel_id), None)

@@ -8,17 +8,21 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 from scipy.linalg import block_diag
+from scipy.special import softmax
 
 from vantra.experiment.lag import FloatArray, Lag
 from vantra.experiment.round_index import REPORT_LEAD_TRIALS
 from vantra.fleet.model import Loop
+from vantra.investigation.noise import compute_log_bayes_factors
 from vantra.investigation.recordings import Recording, sample_log
 
 ALL_NEIGHBORS = ""  # The sender of the feature for many small effects together.
 SAMPLES_PER_TRIAL = 3
 # In trials. The prior probability of a lag halves with each trial of delay.
-LAG_TIME_CONSTANTS = (0.0, 0.5, 1.5, 4.0, 10.0)
+LAG_TIME_CONSTANTS = (0.0, 0.5, 1.0, 2.0, 4.0, 10.0)
 LAG_DELAYS = (0.0, 1.0, 2.0, 3.0, 4.0)
+OWN_LAG_PROBABILITY = 0.7  # That a neighbor acts with the time constant of the channel's own settling.
+SETTLING_READINGS = slice(1, 12)
 KNEE_POSITIONS = (0.0, 0.25, 0.5)
 STEP_POSITIONS = (0.15, 0.35, 0.55)
 FINE_POSITIONS = np.arange(0.0, 1.0, 0.025)
@@ -48,13 +52,17 @@ class FeatureGrid:
         self.is_held = {x.id: self._sample_holds(x.id) for x in senders}
         self.positions = {x.id: self._sample_positions(x) for x in senders}
 
-    def list_lags(self, declared_seconds: float) -> tuple[list[Lag], FloatArray]:
-        """Return the lags to try, and their prior probabilities."""
+    def list_lags(
+        self, declared_seconds: float, series: Sequence[tuple[FloatArray, FloatArray]]
+    ) -> tuple[list[Lag], FloatArray]:
+        """Return the lags to try, and their prior probabilities, which favor the channel's own lag."""
         trial_seconds = self.recordings[0].trial_seconds
         time_constants = [x * trial_seconds for x in LAG_TIME_CONSTANTS]
         time_constants += [declared_seconds] * (declared_seconds > time_constants[-1])
         lags = [Lag(x, y * trial_seconds) for x, y in itertools.product(time_constants, LAG_DELAYS)]
-        weights = np.array([0.5 ** (lag.delay / trial_seconds) for lag in lags])
+        shares = softmax(sum(_score_decays(*x, np.array(time_constants)) for x in series))
+        shares = OWN_LAG_PROBABILITY * shares + (1 - OWN_LAG_PROBABILITY) / len(shares)
+        weights = np.outer(shares, 0.5 ** np.array(LAG_DELAYS)).ravel()
         return lags, weights / weights.sum()
 
     def build_filter(self, lag: Lag, reading_times: Sequence[FloatArray]) -> FloatArray:
@@ -104,6 +112,15 @@ class FeatureGrid:
                 fallback = np.where(is_held, 0.0, positions[is_known].mean())
                 result[name] = np.where(np.isfinite(positions), positions, fallback)
         return result
+
+
+def _score_decays(times: FloatArray, values: FloatArray, time_constants: FloatArray) -> FloatArray:
+    """Return the log Bayes factor for a decay of each time constant in the first readings of a hold."""
+    times, values = times[SETTLING_READINGS], values[SETTLING_READINGS] - values[SETTLING_READINGS].mean()
+    decays = np.exp((times[0] - times) / np.maximum(time_constants, 1e-9)[:, None])
+    decays -= decays.mean(axis=1, keepdims=True)
+    fractions = (decays @ values) ** 2 / ((decays**2).sum(axis=1) * (values @ values) + 1e-300)
+    return compute_log_bayes_factors(fractions, len(values) - 1)
 
 
 def _list_sample_times(recording: Recording) -> FloatArray:

@@ -19,6 +19,7 @@ from vantra.protocol.investigations import ChannelSummary, Moment
 
 MIN_READING_COUNT = 8
 MAP_PRIOR_FACTOR = 10.0  # For a neighbor with a harmful coupling on the map.
+FAILED_PRIOR_FACTOR = 1e-3  # The next best explanation then takes over, unless it is far worse.
 MIN_SUSPECT_PROBABILITY = 0.5
 GROUP_PRIOR = 0.1  # Of a harm to which many neighbors contribute.
 MIN_GROUP_SIZE = 5
@@ -78,6 +79,7 @@ def _compute_priors(case: Case, sender_ids: Sequence[str]) -> dict[str, float]:
     favored = {*case.map_effects, *case.requested_senders}
     weights = {x: MAP_PRIOR_FACTOR if x in favored else 1.0 for x in sender_ids}
     total = sum(weights.values())
+    weights |= {x: FAILED_PRIOR_FACTOR * weights[x] for x in case.failed_senders & weights.keys()}
     return {x: weight / total for x, weight in weights.items()}
 
 

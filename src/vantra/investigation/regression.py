@@ -112,7 +112,7 @@ class ChannelRegression:
             [noise.build_whitener(x, model) for x in self._elapsed]
             for model in range(noise.NOISE_MODEL_COUNT)
         ]
-        lags, self._lag_weights = grid.list_lags(lag_seconds)
+        lags, self._lag_weights = grid.list_lags(lag_seconds, series)
         self._filters = {lag: grid.build_filter(lag, [times for times, _ in series]) for lag in lags}
 
     def fit_channel(self, features: Sequence[Feature], priors: Mapping[str, float]) -> ChannelFit:

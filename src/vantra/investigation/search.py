@@ -79,6 +79,11 @@ class SearchState(msgspec.Struct, frozen=True):
     refusing_loops: tuple[str, ...] = ()  # Their last hold failed, so no train waits for them.
     has_guardrail_violation: bool = False  # No loop is pushed any more.
 
+    def list_failed_senders(self) -> frozenset[str]:
+        """A train of a joint suspect fails too often to count against it."""
+        failed = (x.suspect.sender for x in self.attempts if x.status == "failed" and not x.suspect.partners)
+        return frozenset(x for x in failed if not self.list_attempts(x, "confirmed"))
+
     def list_attempts(self, sender: str, status: str) -> list[Attempt]:
         return [x for x in self.attempts if x.suspect.sender == sender and x.status == status]
 

@@ -120,6 +120,7 @@ class InvestigationRunner:
             await self._finish_investigation(Outcome.INCOMPLETE, f"{request.loop} has left the fleet.")
             return False
         case = await self._service.load_case(fleet.topology, request)
+        case = case._replace(failed_senders=self._record.state.list_failed_senders())
         ranking = await self._publish_ranking(case)
         if not await self._rounds.load_claim():
             await self._finish_investigation(None, "It was cancelled.")

@@ -38,6 +38,8 @@ MIN_ROUND_TRIALS = 20
 MIN_HOLD_TRIALS = 4
 MIN_TRAIN_CELL_TRIALS = 2
 SPARE_CELL_COUNT = 4  # Beyond the fewest cells that can reach the level.
+# A lag makes a rise hard to tell from the fall before it, so other schedules come closer to the drawn one.
+LAGGED_SPARE_CELL_COUNT = 18
 TARGET_DEFLECTION = 12.0  # Of a train, in standard errors, as far as the caps allow.
 # Of the holds that a test can draw, about one in this many is distinguishable from its neighbors.
 HOLD_RESOLUTION = 10
@@ -227,7 +229,10 @@ class InvestigationPlanner:
         if units < min_units:
             return None
         pulse_limit = self._get_constraint(suspect.sender).remaining_pulses
-        count = max(min_count + SPARE_CELL_COUNT, reading_count * self._trial_seconds / unit_seconds / units)
+        spare_count = (
+            SPARE_CELL_COUNT if suspect.lag.time_constant < unit_seconds else LAGGED_SPARE_CELL_COUNT
+        )
+        count = max(min_count + spare_count, reading_count * self._trial_seconds / unit_seconds / units)
         count = min(
             count, max_units // units, MAX_CELL_COUNT, math.inf if pulse_limit is None else 2 * pulse_limit
         )
