@@ -97,7 +97,8 @@ async def test_export_has_every_field_of_every_verdict(nodes):
         | {
             "is_outdated": False,
             "token": x.token,
-            "effects": list(map(asdict, x.list_effects())),
+            "effects": [asdict(y) | {"rate_per_hour": None} for y in x.list_effects()],
+            "rate_per_hour": None,
             "bounds": [],
             "earlier_bounds": [],
         }

@@ -5,7 +5,9 @@ import pytest
 from tests.detection.physical_plants import Tank, TapChanger, build_sweep
 from tests.detection.response_plant import Response, ResponseSweep
 from vantra.detection import effect_review
+from vantra.detection.effect_review import select_step_tests
 from vantra.detection.evidence import decode_evidence
+from vantra.detection.ledger import Ledger
 from vantra.protocol.verdicts import HOUR_SECONDS
 
 SEEDS = range(3)
@@ -36,6 +38,17 @@ def test_response_that_a_controller_rejects_has_the_sign_and_size_of_its_peak(se
     verdict = build_sweep(TapChanger(), seed).run_rounds(40)["a", "b"]
     effects = {x.probe_index: x.effect for x in verdict.effects if x.moment == "mean"}
     assert effects == pytest.approx({0: -30, 1: 30}, rel=0.15)
+
+
+def test_cleared_neighbor_holds_during_step_tests():
+    sweep, step_count = build_sweep(Tank(), 0, "abc"), 0
+    while plan := sweep.plan_round():
+        if select_step_tests(Ledger(sweep.topology, sweep.states["b"])):
+            step = next(x for x in plan.experiments if x.sender == "a")
+            assert any(x.loop == "c" and x.start <= step.start and step.end <= x.end for x in plan.holds)
+            step_count += 1
+        sweep.analyze_holds(sweep.execute_round(plan))
+    assert step_count
 
 
 def test_ordinary_couplings_need_no_step_test(monkeypatch):

@@ -26,6 +26,7 @@ from vantra.detection.readings.sensor import Sensor, mark_live_readings
 from vantra.experiment.demand import LagPolicy
 from vantra.experiment.lag import FloatArray, Lag
 from vantra.fleet.model import Channel, Loop, Settings
+from vantra.protocol.verdicts import EXCESS_TRIALS
 
 # A response of more standard errors than this gets a free amplitude, and is listed if its pair is coupled.
 VISIBLE_SCORE = 3.0
@@ -174,7 +175,11 @@ class ChannelState:
 
     def is_misdescribed(self, sender: int) -> bool:
         """Return whether there is a response to `sender` that the model cannot be trusted to describe."""
-        if (neighbor := self.model.neighbors.get(sender)) is None or neighbor.raw_responses:
+        if (
+            (neighbor := self.model.neighbors.get(sender)) is None
+            or neighbor.raw_responses
+            or neighbor.has_step_tests
+        ):
             return neighbor is not None
         tests = self.tests[slice(*self._keys.searchsorted([sender << 16, sender + 1 << 16]))]
         if not len(tests := tests[tests["score"] > (CERTAIN_SCORE if self.is_level else STRONG_SCORE)]):
@@ -193,7 +198,7 @@ class ChannelState:
         tests = self.tests
         is_known = (tests["score"] > VISIBLE_SCORE) | ((tests["deficit"] == 0) & np.isfinite(tests["error"]))
         for sender, neighbor in self.model.neighbors.items():
-            if neighbor.unfinished_probes:
+            if neighbor.unfinished_probes and not neighbor.has_step_tests:
                 is_known &= (tests["sender"] != sender) | ~np.isin(tests["probe"], neighbor.unfinished_probes)
         return np.asarray(self.mark_uncleared(ranges) & ~(is_coupled[tests["sender"]] & is_known))
 
@@ -215,6 +220,10 @@ class ChannelState:
             low, high = DEFAULT_BOUND_RANGE_SECONDS
             default = min(max(self.max_hold_seconds / BOUNDS_PER_HOLD, low), high)
             default = max(default, self.horizon_seconds * self.is_level)
+            if self.model.counter.is_counter:  # Its smaller `min_effect` grows to a gauge's at `default`.
+                default = max(
+                    default - EXCESS_TRIALS * self.trial_seconds * (1 / COUNTER_EFFECT_FACTOR - 1), 0.0
+                )
             return max(2 * declared, default) if bound is None else bound
         seconds = self.own_lag.total_seconds
         if bound is None:  # A declared lag far above the own one describes another path.

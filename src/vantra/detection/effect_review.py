@@ -38,9 +38,11 @@ def _list_reviewed_rows(channel: ChannelState, sender: int) -> list[int]:
     ]
 
 
-def _is_precise(channel: ChannelState, step: StepSize, largest_size: float) -> bool:
-    """Return whether `step` has measured its response, or has shown it to be far below the largest one."""
-    return step.error < MAX_RELATIVE_ERROR * max(abs(step.effect), largest_size / 2, channel.min_effect)
+def _is_finished(channel: ChannelState, step: StepSize, largest_size: float) -> bool:
+    """Return whether `step` is precise beside the largest response, or no further pulses make it so."""
+    size = max(abs(step.effect), largest_size / 2, channel.min_effect)
+    is_futile = VISIBLE_SCORE * step.neutral_error / math.sqrt(MAX_PULSE_COUNT) > max(size, largest_size)
+    return step.pulse_count >= MAX_PULSE_COUNT or step.error < MAX_RELATIVE_ERROR * size or is_futile
 
 
 def select_step_tests(ledger: Ledger) -> dict[int, Suspect]:
@@ -60,7 +62,7 @@ def select_step_tests(ledger: Ledger) -> dict[int, Suspect]:
             attempts = [
                 (count_step_attempts(channel, keys[row]), row)
                 for row, x in steps.items()
-                if not (x and (x.pulse_count >= MAX_PULSE_COUNT or _is_precise(channel, x, largest_size)))
+                if not (x and _is_finished(channel, x, largest_size))
             ]
             if attempts and min(attempts)[0] < MAX_ATTEMPT_COUNT:
                 selected[sender] = Suspect(index, min(attempts)[1])
@@ -96,8 +98,8 @@ def _review_effect(
     is_level = not channel.model.counter.is_counter and channel.configuration.kind != "gauge"
     is_unsettled = probe not in neighbor.raw_responses and channel.is_unsettled(sender, probe)
     is_ramp = bool(step and step.rate and step.is_significant)
-    # An undeclared level that a significant step test shows to settle has met a limit, or leaks.
-    is_level &= channel.is_level or is_ramp or (is_unsettled and not (step and step.is_significant))
+    # An undeclared level that a step test shows to settle has met a limit, or leaks.
+    is_level &= channel.is_level or is_ramp or (is_unsettled and not (step and step.has_settled))
     is_paired = probe in neighbor.raw_responses and neighbor.raw_responses[probe].is_paired
     if is_listed and is_paired and step and not (step.is_significant or is_level):
         # The trains have shown a latch's whole swing. A push causes that or nothing, depending on its state.
@@ -136,10 +138,9 @@ def _review_effect(
         )
     if not is_listed:
         return None
-    if is_level and expected:
+    if (is_level or is_unsettled) and expected:
         effect = replace(effect, effect=expected, effect_error=error, longest_push_seconds=seconds)
-        return _convert_to_rate(channel, effect, seconds)
-    return effect
+    return _convert_to_rate(channel, effect, seconds) if is_level and expected else effect
 
 
 def are_effects_different(old: Sequence[Effect], new: Sequence[Effect]) -> bool:

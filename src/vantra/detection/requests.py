@@ -290,7 +290,7 @@ def _request_step_test(channel: ChannelState, step: Suspect) -> Table:
     return requests
 
 
-def _list_neighbors(ledger: Ledger, channel: ChannelState, index: int) -> Table:
+def _list_neighbors(ledger: Ledger, channel: ChannelState, index: int, has_step_test: bool) -> Table:
     model, resources = channel.model, ledger.loop.get_channel_resources(channel.configuration)
     rows = np.zeros(len(ledger.pairs), demand.NEIGHBOR_DTYPE)
     rows["sender"], rows["channel"] = np.arange(len(rows)), index
@@ -303,7 +303,7 @@ def _list_neighbors(ledger: Ledger, channel: ChannelState, index: int) -> Table:
     may_be_relayed = any(ledger.is_open[x] and not ledger.pairs[x].is_confirmed for x in refuted)
     # The pulses that size a misdescribed response are no train, so nobody else would hold for them.
     relayed = (x for x in model.neighbors if ledger.is_open[x] and ledger.pairs[x].needs_held_relays)
-    may_be_relayed |= any(map(channel.is_misdescribed, relayed))
+    may_be_relayed |= has_step_test or any(map(channel.is_misdescribed, relayed))
     if is_uncalibrated or is_exposed or model.noise.is_unexplained or may_be_relayed:
         members = {x for resource in resources for x in ledger.topology.senders_by_resource[resource]}
         for sender, pair in enumerate(ledger.pairs):
@@ -462,7 +462,7 @@ def build_payload(ledger: Ledger) -> bytes:
             requests.append(
                 np.array([_request_train(ledger, x) for x in trains[index]], demand.REQUEST_DTYPE)
             )
-        neighbors.append(_list_neighbors(ledger, channel, index))
+        neighbors.append(_list_neighbors(ledger, channel, index, bool(channel_steps)))
         # A train pushes half of the time, and needs about as large a deflection as a first look.
         train_deficit = (
             2 * len(trains[index]) * compute_first_deficit(1 - ledger.settings.detection_probability)

@@ -17,7 +17,7 @@ from vantra.experiment.lag import FloatArray
 WIDTH_HORIZONS = 2  # Of the pulse. The neutral time before it is as long, and twice that is requested.
 MAX_WIDTH_FRACTION = 1 / 6  # Of the hold cap.
 LEVEL_READING_COUNT = 3  # Their median is the level before a pulse.
-SIGNIFICANT_SCORE = 4.0
+SIGNIFICANT_SCORE, SETTLED_SCORE = 4.0, 2.0
 # A response that ends below this fraction of its peak is being rejected, as by a controller.
 MAX_REJECTED_FRACTION = 0.5
 # Of a ramp, the last third of the pulse adds at least this fraction of what the third before it adds. That
@@ -30,9 +30,12 @@ class StepSize(NamedTuple):
 
     effect: float
     error: float
+    neutral_error: float  # Of one pulse, from the changes without a pulse.
     seconds: float
     pulse_count: int
     rate: float | None  # Per second in the pulse's second half, if it still grows at about the same rate.
+
+    has_settled: bool  # The second half of the pulse clearly adds less than a quarter of `effect`.
 
     @property
     def is_significant(self) -> bool:
@@ -46,7 +49,10 @@ def compute_step_seconds(channel: ChannelState) -> float:
 
 
 def _find_first_pulse(channel: ChannelState, segment: Segment, key: tuple[int, int]) -> tuple[float, float]:
-    """Return the start of the sender's first pulse and the neutral time before it; 0 unless it is a step."""
+    """Return the start of the sender's first pulse and the neutral time before it.
+
+    Both are 0 unless it is a step test of the probe `key`, and the second is 0 if other loops optimized.
+    """
     pulses = np.frombuffer(segment.pulses, PULSE_DTYPE)
     looks = np.frombuffer(segment.looks, LOOK_DTYPE)[pulses["look"]]
     if not (is_own := looks["sender"] == key[0]).any():
@@ -57,6 +63,10 @@ def _find_first_pulse(channel: ChannelState, segment: Segment, key: tuple[int, i
         return 0.0, 0.0
     confirmed = [sender for sender, x in channel.model.neighbors.items() if x.is_confirmed]
     explorers = np.frombuffer(segment.explorers, EXPLORER_DTYPE)
+    others = explorers[~explorers["is_unavailable"] & (explorers["sender"] != key[0])]
+    # A tuner that reacts to the pulse would add its own effect. A limit can keep it from holding.
+    if channel.settings.max_held_fraction == 1 and ((others["start"] > start) | (others["end"] < end)).any():
+        return start, 0.0
     ends = [
         *segment.transient_starts,
         *pulses["end"][np.isin(looks["sender"], confirmed)].tolist(),
@@ -113,5 +123,15 @@ def measure_step(channel: ChannelState, key: tuple[int, int]) -> StepSize | None
     middle, late = np.diff(means[[last // 3, 2 * last // 3, last]]) / (means[last] or math.inf)
     is_ramp = index == last and 1 / 5 < middle < 2 / 3 and MIN_RAMP_RATIO * middle < late < 2 / 3
     rate = float(means[last] - means[last // 2]) / max(last - last // 2, 1) / channel.trial_seconds
+    growth = (means[last] - means[last // 2]) * np.sign(means[index]) + SETTLED_SCORE * errors[last]
+    has_settled = bool(growth < abs(means[index]) / 4)
     seconds = (index + 1) * channel.trial_seconds
-    return StepSize(float(means[index]), float(errors[index]), seconds, len(rows), rate if is_ramp else None)
+    return StepSize(
+        float(means[index]),
+        float(errors[index]),
+        math.sqrt(min_variance),
+        seconds,
+        len(rows),
+        rate if is_ramp else None,
+        has_settled,
+    )

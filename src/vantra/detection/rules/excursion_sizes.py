@@ -33,13 +33,14 @@ from vantra.experiment.rule_ids import RuleId
 MAX_DEVIATION = 0.12  # Of a reading of the load from its usual size, relative to that size.
 # Of the load's readings between pulses, within that deviation. A sender's trials may change the others.
 MIN_REGULAR_FRACTION = 0.5
+MAX_CHANGE = 0.25  # Of the median size under a push that is cleared, relative to the usual one.
 MIN_OCCUPANCY = 0.05  # Of the readings. Rarer excursions are left to the test of the mean.
 SETTLING_TIME_CONSTANTS = 4.0
 MIN_RUN_COUNT = 3  # A level shift is one run of readings, and has a regular size too.
 MIN_PUSHED_COUNT = 2  # Readings of the load within a test's pulses.
 # If its pulses should have met this many of them, the load has ended, or the push changes its frequency.
-MAX_EXPECTED_COUNT = 24
-MAX_CHANGED_FACTOR = 4  # On that number, for a size that differs but does not yet make a suspect.
+MAX_EXPECTED_COUNT = 16
+MAX_CHANGED_FACTOR = 6  # On that number, for a size that differs but does not yet make a suspect.
 
 
 class RegularLoad(NamedTuple):
@@ -114,12 +115,12 @@ def _examine_test(
 ) -> MeasurementRequest | None:
     fractions = _select_pushed_fractions(load, holds, test)
     loaded = fractions[fractions > MIN_LOAD_FRACTION]
-    usual_count, expected_count = (np.abs(loaded - 1) < MAX_DEVIATION).sum(), len(fractions) * load.occupancy
-    if usual_count >= max(MIN_PUSHED_COUNT, len(loaded) / 2):
+    is_shown, expected_count = len(loaded) >= MIN_PUSHED_COUNT, len(fractions) * load.occupancy
+    if is_shown and abs(np.median(loaded) - 1) < MAX_CHANGE:
         return None
     # A push that moves the other readings too has a response that the model describes.
     has_base_level = (np.abs(fractions) < MAX_DEVIATION / 2).sum() > len(fractions) * (1 - load.occupancy) / 3
-    is_changed = len(loaded) - usual_count >= MIN_PUSHED_COUNT and has_base_level
+    is_changed = is_shown and has_base_level
     seconds = min(MIN_PUSHED_COUNT / load.occupancy * channel.period_seconds, channel.max_hold_seconds / 4)
     request = MeasurementRequest(RuleId.RAW_READINGS, seconds, is_deferred=not is_changed)
     if is_changed:

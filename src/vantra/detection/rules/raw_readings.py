@@ -130,13 +130,15 @@ def _bound_effects(
     results = np.zeros((3, len(tests)))
     for scale, delay in itertools.product(scales, _list_delays(channel, BOUND_DELAY_TRIALS)):
         estimates = _estimate_effects(regression, scale.views, delay)[1]
-        effects, errors, _ = np.abs(estimates[:, estimates[1].argmin(axis=0), tests])
-        errors = np.sqrt(errors**2 + scale.variance / counts * (factors == 1))
+        effects, null_errors, _ = np.abs(estimates[:, estimates[1].argmin(axis=0), tests])
+        errors = np.sqrt(null_errors**2 + scale.variance / counts * (factors == 1))
         is_known = known_sizes > OCCUPANCY_FRACTION / 2 * scale.views[0].limit
         sizes = factors * np.where(is_known, np.minimum(scale.size, known_sizes / 2), scale.size)
         # A hold that ends before a delayed response says nothing of it, and the model awaits those.
         bounds = np.where(np.isfinite(errors) | (not delay), effects + margins * errors, 0.0)
-        growth = np.maximum(((margins + PASS_MARGIN) * errors / sizes) ** 2, 2 * effects / sizes)
+        growth = np.maximum(
+            ((margins * errors + PASS_MARGIN * null_errors) / sizes) ** 2, 2 * effects / sizes
+        )
         added_counts, is_open = counts * (growth - 1).clip(MIN_GROWTH - 1, 1e3), bounds >= sizes
         results = np.maximum(results, [bounds, is_open * added_counts, is_open * scale.width_seconds])
     return np.asarray(results)

@@ -24,7 +24,7 @@ MAX_SCALE_COUNT = 3
 # Another loop explains this many of the standard deviations that it adds, and this fraction of its response.
 TOLERANCE_SCORE, MISFIT_FRACTION = 4.0, 0.25
 # Jumps belong to a sender from this number, and at this multiple of their rate outside of its pulses.
-MIN_JUMP_COUNT, MIN_JUMP_RATIO = 4, 3.0
+MIN_JUMP_COUNT, MIN_JUMP_RATIO = 4, 6.0
 MISFIT_READING_COUNT = 5  # A mistimed edge moves the readings on both of its sides.
 
 

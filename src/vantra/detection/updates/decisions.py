@@ -431,7 +431,9 @@ class Decisions:
             senders, ranges = channel.tests["sender"], channel.required_ranges | channel.planned_ranges
             is_pending[senders[channel.mark_unresolved(ranges, is_confirmed)]] = True
             is_waiting[senders[channel.mark_waiting(is_confirmed)]] = True
-        step_senders = list(select_step_tests(ledger))
+        step_senders = list(steps := select_step_tests(ledger))
+        for sender, step in steps.items():
+            ledger.channels[step.channel].model.neighbors[sender].has_step_tests = True
         is_waiting[[*select_unsized_tests(ledger), *step_senders]] = True
         for sender in (
             ((is_pending | self._is_restated) & ~ledger.is_open & ~is_confirmed).nonzero()[0].tolist()

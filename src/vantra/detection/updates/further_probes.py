@@ -14,6 +14,7 @@ import numpy as np
 from vantra.detection.channel import VISIBLE_SCORE, ChannelState
 from vantra.detection.evidence import Neighbor
 from vantra.detection.ledger import Ledger, Suspect
+from vantra.detection.model.step_tests import count_step_attempts
 from vantra.detection.readings.phases import CompletedPush, Push
 from vantra.detection.rules.release import START_TOLERANCE_TRIALS
 from vantra.detection.updates.segments import Readings
@@ -26,6 +27,12 @@ from vantra.protocol.verdicts import Verdict
 def _has_late_release(channel: ChannelState, sender: int) -> bool:
     shapes = channel.model.neighbors.get(sender, Neighbor()).shapes.values()
     return any(x.is_released_late(channel.trial_seconds) for x in shapes)
+
+
+def _has_step_test(channel: ChannelState, sender: int, probe: int) -> bool:
+    """Such a test is a look of this kind already, and a new measurement would discard it."""
+    neighbor = channel.model.neighbors.get(sender, Neighbor())
+    return neighbor.has_step_tests and count_step_attempts(channel, (sender, probe)) > 0
 
 
 def list_doubtful_tests(ledger: Ledger, sender: int, verdict: Verdict) -> list[Suspect]:
@@ -43,7 +50,8 @@ def list_doubtful_tests(ledger: Ledger, sender: int, verdict: Verdict) -> list[S
             rows = np.flatnonzero(is_visible).tolist()
             rows = [x for x in rows if count_masked_rises(ledger, index, sender, int(tests["probe"][x])) > 1]
         for row in rows:
-            if (channel.model.id, tests["probe"][row]) not in remeasured:
+            probe = int(tests["probe"][row])
+            if (channel.model.id, probe) not in remeasured and not _has_step_test(channel, sender, probe):
                 doubtful.append(Suspect(index, row))
     return doubtful
 
