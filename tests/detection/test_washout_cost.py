@@ -5,7 +5,10 @@ import string
 import pytest
 
 from tests.detection.response_plant import ResponseSweep
+from tests.detection.synthetic_channel import TRIAL, Hold, build_channel
 from vantra.detection.evidence import Washout, WashoutLooks, decode_evidence
+from vantra.detection.model.fitting import fit_channel
+from vantra.detection.model.hold_residuals import HoldResiduals
 from vantra.detection.rules.release import has_steady_level
 from vantra.fleet.model import Settings
 
@@ -74,3 +77,13 @@ def test_long_first_pass_under_drift_clears_most_pairs_without_another_experimen
     assert len(verdicts) > len(loop_ids) * (len(loop_ids) - 1) / 2
     requested = experiment_counts.keys() & verdicts.keys()
     assert any(sweep.get_pair(*x).experiment_count == experiment_counts[x] for x in requested)
+
+
+@pytest.mark.parametrize(("size", "is_steady"), [(3.0, True), (6.0, False)])
+def test_small_level_shift_counts_only_against_the_washout_that_contains_it(size, is_steady):
+    hold, channel = Hold(width=4, reference=60), build_channel()
+    hold.is_cleared(channel, size * (hold.times > 100 * TRIAL))
+    residuals = HoldResiduals(channel, fit_channel(channel.model.segments, channel).segment_fits[-1])
+    assert residuals.is_steady(scale=1.0) == is_steady
+    assert not residuals.has_shift(0.0, hold.edges[0, 0])
+    assert residuals.has_shift(hold.edges[0, 1], hold.times[-1])

@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from vantra.detection.arrays import BoolArray, compute_midpoint
+from vantra.detection.arrays import BoolArray, IndexArray, compute_midpoint
 from vantra.detection.channel import ChannelState
 from vantra.detection.evidence import Table
 from vantra.detection.model import events, kalman
@@ -26,7 +26,7 @@ from vantra.experiment.lag import FloatArray
 # In standard deviations of a change. Normal noise reaches it once in 150,000 readings, and a step of 10
 # noise units 199 times of 200.
 EVENT_SCORE = 4.5
-# In standard deviations. A larger spike may be an outlier of 10 noise units that a push makes frequent.
+# In standard deviations. A larger change may be that of an outlier of 10 noise units.
 MAX_TAIL_SCORE = 9.0
 MIN_EXTREME_SCORE = 100.0  # In standard deviations. Heavy-tailed noise seldom reaches it.
 
@@ -94,13 +94,11 @@ def list_events(channel: ChannelState, fits: Sequence[SegmentFit]) -> list[Event
     ]
 
 
-def _weigh_events(channel: ChannelState, fit: SegmentFit, is_event: BoolArray) -> FloatArray:
-    """Return a weight by reading: 1/2 for both changes of a small, single spike, and infinity for others."""
-    squares = (fit.extras[kalman.SPIKES] - fit.design.added_variances) * fit.design.scale**2
-    is_disturbed = (squares > 0) | (fit.extras[kalman.SHIFTS] > 0)
-    is_small = (squares > 0) & (squares < (MAX_TAIL_SCORE * channel.quiet_scale) ** 2)
-    is_small &= np.convolve(is_disturbed, np.ones(3), "same") == 1
-    return np.where(is_event, np.where(is_small | np.append(False, is_small[:-1]), 1 / 2, np.inf), 0.0)
+def _weigh_events(channel: ChannelState, fit: SegmentFit, indexes: IndexArray) -> FloatArray:
+    """Return 1/2 for each event that may be one of the two changes of a small spike, and else infinity."""
+    sizes = np.abs(fit.residuals[indexes] - fit.residuals[indexes - 1]) * fit.design.scale
+    is_small = (sizes < MAX_TAIL_SCORE * channel.quiet_scale) & (fit.extras[kalman.SHIFTS, indexes] == 0)
+    return np.where(is_small, 1 / 2, np.inf)
 
 
 def _list_nearby_tests(
@@ -117,10 +115,10 @@ def _list_nearby_tests(
     )
     reach = lag.time_constant + (MAX_EXCESS_DELAY_TRIALS + 3) * period_seconds
     for fit, (_, times, is_event) in zip(fits, history, strict=True):
-        if not is_event.any():
+        if not len(indexes := is_event.nonzero()[0]):
             continue
-        weights, looks = _weigh_events(channel, fit, is_event)[is_event].tolist(), fit.design.looks.tolist()
-        for time, weight in zip((times[is_event] - lag.delay).tolist(), weights, strict=True):
+        weights, looks = _weigh_events(channel, fit, indexes).tolist(), fit.design.looks.tolist()
+        for time, weight in zip((times[indexes] - lag.delay).tolist(), weights, strict=True):
             for look, start, end, _ in fit.design.pulses.tolist():
                 if start < time < end + reach:
                     is_short = end - start < (MAX_SPIKE_READINGS + 1 / 2) * period_seconds

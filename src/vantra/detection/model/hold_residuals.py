@@ -32,6 +32,7 @@ MIN_RETURN_COUNT = 3  # Abrupt changes at the start of a pulse. A spike makes tw
 MAX_VALUE_PROBABILITY = 0.03
 # In multiples of the smallest event. Drift seldom moves the level this far in a hold, and a slow decay does.
 MAX_LEVEL_RANGE = 4.0
+MAX_SHIFT_SIZE = 2.0  # In the same unit. A random walk often passes for a smaller level shift.
 MAX_DRIFT_SECONDS = 3 * 3600.0  # A daily cycle has about a constant slope for this long.
 STEP_SIDE_COUNT = 2  # Readings on each side of a step, so that a spike is none.
 RISE_COUNT = MAX_EXCESS_DELAY_TRIALS + MIN_RETURN_COUNT  # Readings in which they are awaited.
@@ -66,9 +67,10 @@ class HoldResiduals:
         self.steps = ReleaseSteps(channel, fit)
         slopes = 0.0, _estimate_drift(channel.model.segments[-2:])
         ranges = (np.ptp(_compute_medians(self._levels - x * design.times)) for x in slopes)
-        self._has_level_changed = bool(len(self.shift_times)) or all(
-            x > MAX_LEVEL_RANGE * min_event for x in ranges
+        has_large_shift = (
+            fit.extras[kalman.SHIFTS].max() * design.scale**2 > (MAX_SHIFT_SIZE * min_event) ** 2
         )
+        self._has_level_changed = has_large_shift or all(x > MAX_LEVEL_RANGE * min_event for x in ranges)
         times = np.append(design.times, np.frombuffer(segment.code_times, "<f4"))
         values = np.append(
             fit.residuals * design.scale, np.frombuffer(segment.code_values) - segment.baseline
@@ -103,7 +105,7 @@ class HoldResiduals:
         return compute_midpoint(self._levels[np.abs(self.fit.design.times - time).argsort()[:MEDIAN_LENGTH]])
 
     def is_steady(self, scale: float) -> bool:
-        """Return whether the level is constant, and no noise of this or another hold far exceeds `scale`."""
+        """Return whether no large step shows, and no noise of this or another hold far exceeds `scale`."""
         is_calm = scale < MIN_CALM_FRACTION * self._channel.model.noise.unit
         # A scale from so few readings is often too low by chance.
         scale = max(scale, min(self._channel.quiet_scale, MAX_CHANCE_RATIO * scale))
@@ -115,10 +117,10 @@ class HoldResiduals:
             return np.zeros(0, bool)
         return mark_pulses(times, starts[:, None] + (0.0, self._rise_seconds))
 
-    def has_shift(self, start: float) -> bool:
-        """Return whether the level shifts with the pulse at `start`. Noise can misplace a small shift."""
-        first, last = start - STEP_SIDE_COUNT * self._channel.period_seconds, start + self._rise_seconds
-        return any(first < x <= last for x in self.shift_times.tolist())
+    def has_shift(self, start: float, end: float) -> bool:
+        """Return whether the level shifts from `start` to the rise of a pulse at `end`."""
+        first = start - STEP_SIDE_COUNT * self._channel.period_seconds  # Noise can misplace a small shift.
+        return any(first < x <= end + self._rise_seconds for x in self.shift_times.tolist())
 
     def has_more_values(self, washout: tuple[float, float], is_at_pulse: bool) -> bool:
         """Return whether isolated values, such as timeouts, are rarer in the second half of `washout`.

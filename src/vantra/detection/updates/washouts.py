@@ -111,7 +111,7 @@ def _record_looks(
         edges = list_edges(fit.segment, sender, probe)
         rise = float(edges[0, 0])
         level, has_shape = residuals.compute_level(rise), bool(fit.model.get_shape(sender, probe))
-        has_step = has_shape or residuals.has_shift(rise)  # A shape leaves no shift in the residuals.
+        has_step = has_shape or residuals.has_shift(rise, rise)  # A shape leaves no shift in the residuals.
         looks.timed_levels.append((fit.segment.start + rise, level))
         looks.has_step, levels = looks.has_step or has_step, [*looks.levels, level]
         looks.lead_seconds, looks.levels = max(looks.lead_seconds, rise - start), [min(levels), max(levels)]
@@ -179,18 +179,18 @@ def record_washouts(
             weight = 1.0 if sender in measured else UNREPORTED_WEIGHT
             settled_at = spans[0][1] - SETTLED_COUNT * channel.period_seconds
             has_fall, bound = residuals.steps.measure_fall(spans[0][0], settled_at)
-            if (
-                residuals.is_steady(scale)
-                and not has_fall
-                and not residuals.has_more_values(spans[0], is_at_pulse=False)
-                and not _may_keep_values(channel, sender, None, spans[0][1] - spans[0][0])
-            ):
+            is_steady = residuals.is_steady(scale) and not (
+                residuals.has_more_values(spans[0], is_at_pulse=False)
+                or _may_keep_values(channel, sender, None, spans[0][1] - spans[0][0])
+            )
+            # A small step leaves a look as unmasked as the levels of other holds could show it to be.
+            for looks in washout.looks.values() if is_steady else ():
+                looks.has_steady_hold |= any(x > segment.start for x, _ in looks.timed_levels[-1:])
+            if is_steady and not has_fall and not residuals.has_shift(*spans[0]):
                 washout.steady_bound = min(washout.steady_bound, bound)
                 washout.steady_levels.append(residuals.compute_level(time := (settled_at + spans[0][1]) / 2))
                 washout.steady_times.append(segment.start + time)
                 washout.steady_count += weight
-                for looks in washout.looks.values():
-                    looks.has_steady_hold |= any(x > segment.start for x, _ in looks.timed_levels[-1:])
                 washout.steady_seconds = min(washout.steady_seconds, spans[0][1] - spans[0][0])
                 washout.unseen_seconds = min(washout.unseen_seconds, float(times[0] - start))
             else:
