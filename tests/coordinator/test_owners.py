@@ -6,6 +6,7 @@ import random
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
 from tests.coordinator.sweep_harness import DAY, HOUR
 from tests.coordinator.test_partitions import RING, STAR, build_bridge, build_chain, build_scenario, run_sweep
@@ -265,4 +266,21 @@ def test_delayed_save_of_a_replaced_owner(monkeypatch, removed_keys, has_conflic
         assert (revision is not None, bool(overlaps.conflicts)) == (has_conflict, has_conflict)
 
     monkeypatch.setattr(RoundRepository, "save_round", delay_first_save)
+    run_script(RING, script)
+
+
+def test_sweep_ends_although_each_finished_status_is_overwritten_by_a_delayed_one(monkeypatch):
+    save_status, overwritten = OwnerRepository.save_status, set()
+
+    async def overwrite_once(repository, process_id, status, compares):
+        revision = await save_status(repository, process_id, status, compares)
+        if status.is_finished and (key := (process_id, status.record_revision)) not in overwritten:
+            overwritten.add(key)
+            await save_status(repository, process_id, replace(status, is_finished=False), compares)
+        return revision
+
+    async def script(deployment):
+        assert (await deployment.wait_for_sweep(await deployment.start_sweep(), DAY)).outcome == "completed"
+
+    monkeypatch.setattr(OwnerRepository, "save_status", overwrite_once)
     run_script(RING, script)

@@ -84,9 +84,9 @@ class OwnerRepository:
 
     async def save_records(
         self, records: Mapping[str, OwnerRecord | None], compares: Sequence[Compare]
-    ) -> dict[str, int]:
-        """Return the revisions by process id. None deletes a record and its status, before any put."""
-        process_ids, revisions = sorted(records, key=lambda x: records[x] is not None), dict[str, int]()
+    ) -> None:
+        """None deletes a record and its status, before any put."""
+        process_ids = sorted(records, key=lambda x: records[x] is not None)
         batch_size = MAX_TRANSACTION_OPERATIONS // _OPERATIONS_PER_OWNER
         for start in range(0, len(process_ids), batch_size):
             batch, writes = process_ids[start : start + batch_size], list[Put | Delete]()
@@ -96,12 +96,13 @@ class OwnerRepository:
                 else:
                     writes.append(Delete(OWNER_PREFIX + process_id))
                     writes += list_chunked_deletes(OWNER_STATUS_PREFIX + process_id)
-            revisions |= dict.fromkeys(batch, require_commit(await self._store.commit(compares, writes)))
-        return revisions
+            require_commit(await self._store.commit(compares, writes))
 
-    async def save_status(self, process_id: str, status: OwnerStatus, compares: Sequence[Compare]) -> None:
+    async def save_status(self, process_id: str, status: OwnerStatus, compares: Sequence[Compare]) -> int:
         data = _STATUS_CODEC.encode(status)
-        require_commit(await save_chunked(self._store, OWNER_STATUS_PREFIX + process_id, data, compares))
+        return require_commit(
+            await save_chunked(self._store, OWNER_STATUS_PREFIX + process_id, data, compares)
+        )
 
     async def resolve_status(self, key: str, value: bytes, revision: int) -> OwnerStatus:
         """A corrupt status acknowledges no record, so the leader replaces its owner."""

@@ -80,7 +80,9 @@ class OwnerDelegation:
             self._has_changed.clear()
             await self._save_credit()
             await self._assign_partitions()
-            if all((status := self._get_current_status(x)) and status.is_finished for x in self._records):
+            if self._records and all(
+                (status := self._get_current_status(x)) and status.is_finished for x in self._records
+            ):
                 await self._rounds.synchronize_rounds()
                 if not self._rounds.list_sweep_rounds():
                     await self._receivers.synchronize_demands()
@@ -126,6 +128,8 @@ class OwnerDelegation:
         if not self._cut or (self._cut[0] is not assignment and self._cut[0] != assignment):
             self._cut = assignment, set(assignment.values()), zlib.crc32(msgspec.msgpack.encode(assignment))
         _, numbers, checksum = self._cut
+        # A write of an earlier step with an unknown outcome may commit at any time.
+        self._records = await self._repository.load_records()
         previous = {x: record.numbers for x, (record, _) in self._records.items() if record}
         shares = distribute_partitions(numbers, self._list_candidates(), previous)
         changes: dict[str, OwnerRecord | None] = dict.fromkeys(sorted(self._records.keys() - shares.keys()))
@@ -142,12 +146,10 @@ class OwnerDelegation:
             )
             if not ((old := self._records.get(process_id, (None, 0))[0]) and old.has_same_work(record)):
                 changes[process_id] = record
-        for process_id, revision in (await self._repository.save_records(changes, context.compares)).items():
-            self._acknowledged_times.pop(process_id, None)
-            if changes[process_id]:
-                self._records[process_id] = changes[process_id], revision
-            else:
-                del self._records[process_id]
+        if changes:
+            await self._repository.save_records(changes, context.compares)
+            self._records = await self._repository.load_records()
+            self._acknowledged_times = {x: y for x, y in self._acknowledged_times.items() if x not in changes}
         if shares != previous:
             logger.info("Assigned the partitions of sweep %d: %r", self._publisher.sweep.id, shares)
 

@@ -45,6 +45,7 @@ class OwnerProgress(ProgressPublisher):
         self.is_finished = False
         self.statuses = OwnerStatuses(cluster.store, self._apply_statuses)
         self._record = record
+        self._saved_revision = 0  # Of the last status that this step has saved.
         self._reservations = rounds.reservations
         self._lag_totals: LagTotals = receivers.lag_totals
         self._list_fleet_versions = list_fleet_versions
@@ -72,10 +73,16 @@ class OwnerProgress(ProgressPublisher):
                 for kind, reports in list(self._lag_totals.items())
             },
         )
-        if status != self.status:
+        if status != self.status or self._is_overwritten():
             node, compares = self._cluster.election.node, self._context.compares
-            await OwnerRepository(self._cluster.store).save_status(node, status, compares)
+            self._saved_revision = await OwnerRepository(self._cluster.store).save_status(
+                node, status, compares
+            )
             self.status = status
+
+    def _is_overwritten(self) -> bool:
+        """A save with an unknown outcome may commit after a later one."""
+        return self.statuses.revisions.get(self._cluster.election.node, 0) > self._saved_revision
 
     async def _follow_active_time(self) -> None:
         async with aclosing(follow_prefix(self._cluster.store, PROGRESS_KEY)) as updates:
@@ -86,6 +93,8 @@ class OwnerProgress(ProgressPublisher):
                         self._active_seconds, self._counted_at = progress.active_seconds, progress.counted_at
 
     def _apply_statuses(self) -> None:
+        if self._is_overwritten():
+            self._receivers.has_progress.set()
         others = [y for x, y in sorted(self.statuses.values.items()) if x != self._cluster.election.node]
         number_count = self._record.own_count + sum(x.number_count for x in others)
         self._reservations.set_remote_requests(

@@ -13,6 +13,7 @@ from vantra.store.sweeps import OWNER_STATUS_PREFIX
 class OwnerStatuses:
     def __init__(self, store: Store, on_change: Callable[[], object]) -> None:
         self.values: dict[str, OwnerStatus] = {}  # By process id.
+        self.revisions: dict[str, int] = {}
         self.is_loaded = asyncio.Event()
         self._store = store
         self._on_change = on_change
@@ -26,8 +27,9 @@ class OwnerStatuses:
                     process_id = change.key.removeprefix(OWNER_STATUS_PREFIX)
                     if change.value is None:
                         self.values.pop(process_id, None)
+                        self.revisions.pop(process_id, None)
                     else:
                         status = await repository.resolve_status(change.key, change.value, change.revision)
-                        self.values[process_id] = status
+                        self.values[process_id], self.revisions[process_id] = status, change.revision
                 self._on_change()
                 self.is_loaded.set()
