@@ -5,7 +5,7 @@ fleet were all cleared. Each time, a term for nuisance (level shifts, spikes, er
 
 ## Design
 
-1. **One check before every clearance** (`model/events.py`, `rules/coincidence.py`). It fits no response. It scores abrupt changes, level
+1. **One check before every clearance** (`model/events.py`, `model/coincidences.py`). It fits no response. It scores abrupt changes, level
    shifts and dropped codes within a test's pulses and at their edges against their rate elsewhere. It only prevents clearances.
 2. **A shape per probe** (`model/probe_shape.py`), with a time constant and a delay for each edge. It is adopted only if it beats every sum of
    symmetric lags, so linear responses keep the existing sizing. Its looks are then nuisance terms for all other tests.

@@ -10,7 +10,7 @@ An earlier remedy for spreads took the calmest 8 readings of the sweep as the no
 
 ## Design
 
-`detection/rules/washout.py` keeps a few counts per pair and channel, and [docs/detection.md](../docs/detection.md#washouts) has the rules.
+`detection/updates/washouts.py` keeps a few counts per pair and channel, and [docs/detection.md](../docs/detection.md#washouts) has the rules.
 
 - The washout is requested last, when nothing else keeps the pair open. In a large fleet most pairs have had one by then, in the holds of other senders' pulses.
   A washout before every first look would have halved the pulses of the first rounds, and shortened the long ones of slow channels. It [pays under a long cap](#making-them-cheaper).

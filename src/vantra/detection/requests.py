@@ -8,6 +8,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from vantra.detection.arrays import mark_members
 from vantra.detection.channel import CERTAIN_SCORE, ChannelState
 from vantra.detection.confirmation import budget
 from vantra.detection.confirmation.aligned import offer_aligned_train
@@ -117,7 +118,7 @@ def select_unsized_tests(ledger: Ledger) -> dict[int, Suspect]:
             ):
                 continue
             rows = ((tests["sender"] == sender) & (tests["score"] > CERTAIN_SCORE)).nonzero()[0]
-            has_shape = np.isin(tests["probe"][rows], list(neighbor.shapes))
+            has_shape = mark_members(tests["probe"][rows], list(neighbor.shapes))
             for row in rows[has_shape & ~tests["is_variance"][rows]].tolist():
                 if tests["error"][row] > MAX_RELATIVE_ERROR * abs(tests["effect"][row]):
                     unsized[sender] = Suspect(index, row)
@@ -271,7 +272,9 @@ def _request_screening(
     hold_seconds = np.maximum(min_seconds, 2.0 * tests["push_seconds"])  # The gaps are as wide as the pulses.
     deficits = np.maximum(tests["deficit"], _compute_gain_rate(channel) * hold_seconds)
     requests["min_cell_count"] = count_repeats(ledger, channel, requests)
-    is_misdescribed = np.isin(tests["sender"], [*filter(channel.is_misdescribed, channel.model.neighbors)])
+    is_misdescribed = mark_members(
+        tests["sender"], [*filter(channel.is_misdescribed, channel.model.neighbors)]
+    )
     widths = np.maximum(tests["width_seconds"], channel.horizon_seconds * is_misdescribed)
     requests["width_cells"] = np.ceil(widths / channel.settings.trial_seconds)
     requests["deficit"] = np.where(is_first, first_deficits, deficits.clip(0.1, 1e3))
@@ -419,7 +422,7 @@ def _list_first_washouts(ledger: Ledger, index: int, screening: Table) -> dict[i
     A long first pass supplies washouts at no cost, and under a short cap they would prolong it too much.
     """
     channel, pairs = ledger.channels[index], ledger.pairs
-    senders = np.unique(screening["sender"][screening["is_first"] & ~screening["is_partial"]]).tolist()
+    senders = sorted(set(screening["sender"][screening["is_first"] & ~screening["is_partial"]].tolist()))
     if not senders or len(channel.tests) * estimate_hold_count(channel) > MAX_SHORT_PASS_HOLD_COUNT:
         return {}
     washouts = {x: compute_washout_seconds(ledger, index, x) for x in senders if not pairs[x].is_washed_out}
@@ -441,7 +444,7 @@ def build_payload(ledger: Ledger) -> bytes:
     for index, channel in enumerate(ledger.channels[: len(channels)]):
         is_screened = ledger.mark_screened_tests(channel, is_coupled)
         if steps:  # A step test must be its sender's first pulse in a hold.
-            is_screened &= ~np.isin(channel.tests["sender"], list(steps))
+            is_screened &= ~mark_members(channel.tests["sender"], list(steps))
         channel_steps = {sender: x for sender, x in steps.items() if x.channel == index}
         if not (is_screened.any() or trains[index] or channel_steps):
             continue

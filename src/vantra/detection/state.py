@@ -5,6 +5,7 @@ from collections.abc import Collection
 
 import numpy as np
 
+from vantra.detection.arrays import mark_members
 from vantra.detection.channel import REFUTING_FAILURE_COUNT, ChannelState
 from vantra.detection.confirmation import budget
 from vantra.detection.confirmation.aligned import AlignedTrains
@@ -268,7 +269,7 @@ class _HoldAnalyzer:
             bool(senders) or not channel.is_calibrated
         )
         if is_stored:
-            channel.tests["cleared"][np.isin(channel.tests["sender"], list(shown))] = 0
+            channel.tests["cleared"][mark_members(channel.tests["sender"], list(shown))] = 0
             self._record_looks(channel, validated, senders)
             model.segments.append(validated.segment)
             model.baseline = validated.segment.baseline

@@ -8,6 +8,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from vantra.detection.arrays import compute_midpoint
 from vantra.experiment.lag import FloatArray
 
 # The increases without a decrease from which an undeclared channel is a counter. Noise and own pushes both
@@ -41,7 +42,7 @@ def update_counter_evidence(known: CounterEvidence, values: FloatArray) -> Count
     """Return the evidence after one hold with the finite `values`."""
     changes = np.diff(values)
     increases, decreased = changes[changes > 0], values[1:][changes < 0]
-    max_value = MAX_RESET_INCREASES * np.median(increases) if len(increases) else 0.0
+    max_value = MAX_RESET_INCREASES * compute_midpoint(increases) if len(increases) else 0.0
     reset_count = int((np.abs(decreased) <= max_value).sum())
     decrease_count = len(decreased) - reset_count * (reset_count <= 1 + MAX_RESET_FRACTION * len(increases))
     if known.is_counter:

@@ -122,7 +122,9 @@ def update_resolution(sensor: Sensor, values: FloatArray) -> None:
         return
     gaps = distinct[1:] - distinct[:-1]
     # Smaller gaps are rounding errors. One huge reading must not make all others count as those.
-    gaps = gaps[gaps > 1e-12 * min(gaps.sum(), MAX_RELATIVE_RANGE * np.median(np.abs(distinct))) + 1e-15]
+    gaps = gaps[
+        gaps > 1e-12 * min(gaps.sum(), MAX_RELATIVE_RANGE * compute_midpoint(np.abs(distinct))) + 1e-15
+    ]
     if sensor.quantum and len(gaps) > 3:
         multiples = gaps / sensor.quantum
         # The gaps of continuous readings are a quarter of a quantum from a multiple, or far below the first.

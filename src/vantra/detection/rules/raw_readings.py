@@ -15,7 +15,7 @@ import numpy as np
 from msgspec.structs import replace
 from scipy.special import ndtri
 
-from vantra.detection.arrays import BoolArray, IndexArray
+from vantra.detection.arrays import BoolArray, IndexArray, mark_members
 from vantra.detection.channel import CERTAIN_SCORE, STRONG_SCORE, VISIBLE_SCORE, ChannelState
 from vantra.detection.evidence import Neighbor, RawResponse, Table
 from vantra.detection.model.measurement import SUSPECT_SCORE
@@ -269,7 +269,9 @@ def evaluate_rule(fit: RawFit, history: RawHistory) -> dict[int, RuleResult]:
     is_due = (history.previous["rule_id"] == RuleId.RAW_READINGS) & (history.previous["deficit"] > 0)
     is_due &= history.is_washed_out | history.is_confirmed
     is_due |= (history.look_counts >= 2 * MAX_LOOK_COUNT) | is_misfit
-    is_due |= np.isin(tests["sender"], [x for x, y in channel.model.neighbors.items() if y.raw_responses])
+    is_due |= mark_members(
+        tests["sender"], [x for x, y in channel.model.neighbors.items() if y.raw_responses]
+    )
     groups = [(readings, ~is_visible)]
     for sender in sorted(set(tests["sender"][is_misfit].tolist())):
         groups.append((RawReadings(*fit, sender), is_misfit & (tests["sender"] == sender)))
@@ -294,7 +296,7 @@ def evaluate_rule(fit: RawFit, history: RawHistory) -> dict[int, RuleResult]:
         if request.response or isinstance(result, Bound):
             results[index] = request._replace(is_deferred=is_deferred)
     _add_opposite_probes(channel, results)
-    is_known = np.isin(
+    is_known = mark_members(
         tests["sender"], [x for x, y in channel.model.neighbors.items() if y.shapes or y.raw_responses]
     )
     for index, is_confirmed in zip(

@@ -1,8 +1,8 @@
 """Put back into a channel's readings what its model has dropped, and find how far they leave their level."""
 
+import functools
 import math
 from collections.abc import Sequence
-from typing import NamedTuple
 
 import numpy as np
 from scipy.ndimage import maximum_filter1d
@@ -28,15 +28,6 @@ MIN_JUMP_COUNT, MIN_JUMP_RATIO = 4, 6.0
 MISFIT_READING_COUNT = 5  # A mistimed edge moves the readings on both of its sides.
 
 
-class _Series(NamedTuple):
-    """One hold, in the channel's unit."""
-
-    times: FloatArray
-    values: FloatArray  # From the usual level.
-    excursions: FloatArray  # The sizes of `values`, and 0 where other loops explain them.
-    jumps: FloatArray  # The same for the changes from the previous reading.
-
-
 def _mark_known_looks(channel: ChannelState, fit: SegmentFit, sender: int | None) -> BoolArray:
     """Mark the looks with a visible response, except those at `sender`."""
     indexes, is_found = channel.find_tests(fit.design.looks)
@@ -58,38 +49,51 @@ def _bound_exploration(channel: ChannelState, fit: SegmentFit, sender: int | Non
     return bounds
 
 
-def _restore_series(channel: ChannelState, fit: SegmentFit, sender: int | None) -> _Series:
-    """Return all readings, less the own transient and the visible responses to all but `sender`."""
-    design, segment, is_known = fit.design, fit.segment, _mark_known_looks(channel, fit, sender)
-    coefficients = fit.coefficients * fit.is_selected * (design.sources >= 0)
-    responses = design.columns @ (coefficients * np.append(is_known, False)[design.sources])
-    values = fit.residuals + design.columns @ coefficients - responses
-    values -= compute_median(values)
-    tolerances = TOLERANCE_SCORE * np.sqrt(fit.extras[kalman.EXPOSURE] + design.added_variances)
-    sizes = np.abs(responses) + np.abs(design.subtracted - design.level)
-    tolerances += MISFIT_FRACTION * maximum_filter1d(sizes, MISFIT_READING_COUNT)
-    tolerances += _bound_exploration(channel, fit, sender) / design.scale
-    sizes = np.abs([values, np.diff(values, prepend=values[0])])
-    series = np.array([design.times, values, *(sizes * (sizes > tolerances))])
-    series[1:] *= design.scale
-    if segment.code_times:
-        times, codes = segment.get_codes()
-        levels = segment.baseline + design.scale * (design.values + design.subtracted - values)
-        codes = codes - compute_median(levels)
-        series = np.hstack([series, [times, codes, np.abs(codes), 0 * codes]])
-        series = series[:, series[0].argsort()]
-    return _Series(*series)
+class _Series:
+    """One hold's readings, less the own transient and the visible responses to all but `sender`.
+
+    `values` count from the usual level, in the channel's unit.
+    """
+
+    def __init__(self, channel: ChannelState, fit: SegmentFit, sender: int | None) -> None:
+        design, segment, is_known = fit.design, fit.segment, _mark_known_looks(channel, fit, sender)
+        coefficients = fit.coefficients * fit.is_selected * (design.sources >= 0)
+        self._responses = design.columns @ (coefficients * np.append(is_known, False)[design.sources])
+        self._residuals = fit.residuals + design.columns @ coefficients - self._responses
+        self._residuals -= compute_median(self._residuals)
+        self._channel, self._fit, self._sender = channel, fit, sender
+        self.times, self.values, self._codes = design.times, self._residuals * design.scale, np.empty(0)
+        if segment.code_times:
+            times, codes = segment.get_codes()
+            levels = segment.baseline + design.scale * (design.values + design.subtracted - self._residuals)
+            self._codes, times = codes - compute_median(levels), np.append(design.times, times)
+            self._order = times.argsort()
+            self.times, self.values = times[self._order], np.append(self.values, self._codes)[self._order]
+
+    @functools.cached_property
+    def sizes(self) -> FloatArray:
+        """Two rows: the sizes of `values` and of their changes, and 0 where other loops explain them."""
+        fit, design, values = self._fit, self._fit.design, self._residuals
+        tolerances = TOLERANCE_SCORE * np.sqrt(fit.extras[kalman.EXPOSURE] + design.added_variances)
+        sizes = np.abs(self._responses) + np.abs(design.subtracted - design.level)
+        tolerances += MISFIT_FRACTION * maximum_filter1d(sizes, MISFIT_READING_COUNT)
+        tolerances += _bound_exploration(self._channel, fit, self._sender) / design.scale
+        sizes = np.abs([values, np.diff(values, prepend=values[0])])
+        sizes = sizes * (sizes > tolerances) * design.scale
+        if len(self._codes):
+            sizes = np.hstack([sizes, [np.abs(self._codes), 0 * self._codes]])[:, self._order]
+        return np.asarray(sizes)
 
 
 def measure_quiet_scale(holds: Sequence[FloatArray]) -> float:
     """Return the noise between the excursions."""
-    changes = np.concatenate([np.diff(x) for x in holds])
+    changes = np.concatenate([x[1:] - x[:-1] for x in holds])
     return compute_median(np.abs(changes - compute_median(changes))) / kalman.MEDIAN_DEVIATION / math.sqrt(2)
 
 
 def _compute_min_excursion(channel: ChannelState, holds: Sequence[_Series]) -> tuple[float, float]:
     """Return the smallest effect that the rule excludes, and the smallest excursion."""
-    changes = np.concatenate([np.diff(x.values) for x in holds])
+    changes = np.concatenate([x.values[1:] - x.values[:-1] for x in holds])
     scale = measure_quiet_scale([x.values for x in holds])
     size, curvatures = EXCURSION_MULTIPLE * channel.min_effect, np.sign(np.diff(changes))
     # Noise reverses two thirds of them. A quantized or a noiseless channel has none between its excursions.
@@ -105,7 +109,8 @@ def _compute_min_excursion(channel: ChannelState, holds: Sequence[_Series]) -> t
 
 
 def _list_limits(holds: Sequence[_Series], min_excursion: float) -> list[float]:
-    excursions, scales = np.concatenate([x.excursions for x in holds]), list[float]()
+    parts = [x.sizes[0] for x in holds if np.abs(x.values).max() > min_excursion]
+    excursions, scales = np.concatenate([np.empty(0), *parts]), list[float]()
     while len(scales) < MAX_SCALE_COUNT and (scale := float(excursions.max(initial=0.0))) > min_excursion:
         scales.append(scale)
         excursions = excursions[excursions < scale / SCALE_RATIO]
@@ -128,7 +133,7 @@ class RawReadings:
     """The readings of `fits`. Of the visible responses, only those to `sender` stay in them."""
 
     def __init__(self, channel: ChannelState, fits: Sequence[SegmentFit], sender: int | None) -> None:
-        self._fits, self._series = fits, [_restore_series(channel, x, sender) for x in fits]
+        self._fits, self._series = fits, [_Series(channel, x, sender) for x in fits]
         # `min_size` is the smallest effect that the rule excludes.
         self.min_size, min_excursion = _compute_min_excursion(channel, self._series)
         self.limits = _list_limits(self._series, min_excursion)  # The scales of the excursions, descending.
@@ -140,10 +145,10 @@ class RawReadings:
             pulses = fit.design.pulses
             edges = pulses[fit.design.looks["sender"][pulses[:, 0].astype(int)] == sender, 1:3]
             is_inside = mark_pulses(series.times, edges + np.array([0.0, tail_seconds]))
-            is_jump = series.jumps > min_size
+            is_jump = series.sizes[1] > min_size
             counts[0] += (is_jump & is_inside).sum(), (is_jump & ~is_inside).sum(), is_jump[is_inside].any()
             counts[1] += is_inside.sum(), (~is_inside).sum(), is_inside.any()
-            largest = max(largest, float(series.jumps[is_inside].max(initial=0.0)))
+            largest = max(largest, float(series.sizes[1][is_inside].max(initial=0.0)))
         inside_rate, outside_rate, hold_fraction = counts[0] / counts[1].clip(min=1)
         is_gathered = inside_rate > MIN_JUMP_RATIO * outside_rate and 2 * hold_fraction >= 1
         return largest * bool(is_gathered and counts[0, 0] >= MIN_JUMP_COUNT)

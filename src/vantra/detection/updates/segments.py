@@ -7,6 +7,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from vantra.detection.arrays import mark_members
 from vantra.detection.channel import ChannelState
 from vantra.detection.evidence import (
     EXPLORER_DTYPE,
@@ -161,7 +162,7 @@ class SegmentBuilder:
         # The noise unit includes the rounding error, and the first own pulses can pass for one quantum.
         channel.model.noise.is_stale |= 0 < model.quantum < quantum / MIN_QUANTUM_RATIO
         is_stuck = sensor.find_stuck_readings(model, values[indexes])
-        is_stuck &= ~np.isin(values[indexes], model.caused_values)
+        is_stuck &= ~mark_members(values[indexes], model.caused_values)
         indexes = indexes[~is_stuck]
         if len(indexes) > 3 and (len(indexes) >= sensor.BLOCK_LENGTH or not model.period_seconds):
             steps = compute_median(np.diff(times[indexes])) / channel.trial_seconds
