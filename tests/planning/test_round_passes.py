@@ -8,9 +8,11 @@ from msgspec.structs import replace
 from tests.detection.sweeps import MODEL, build_coupling, build_scenario
 from tests.detection.test_interleaved_passes import LOOP_IDS, build_dense_scenario, plan_first_pass
 from tests.planning.test_round_planner import check_constraints, check_fleet_limits
+from vantra.experiment.trains import MAX_SPENT_SHARE
 from vantra.fleet.model import Channel, Resource, Settings
 from vantra.planning.rounds.false_alarms import summarize_funds
 from vantra.planning.rounds.planner import LoopConstraint, RoundPlanner, RoundRequest, shift_round
+from vantra.planning.rounds.request import FalseAlarmFunds
 from vantra.simulation.ideal_sweep import IdealSweep
 from vantra.simulation.scenario import Scenario
 
@@ -68,6 +70,15 @@ def test_pass_fits_the_false_alarm_balance(sweep):
     plan, slots = plan_round(sweep, false_alarm_funds=funds)
     assert 4 <= len(slots) < len(plan_round(sweep)[1])
     assert sum(sum(x.false_alarm_grants.values()) for x in plan.holds) <= funds.balance
+
+
+def test_every_pass_of_a_round_has_the_level_that_a_detection_needs(sweep):
+    for balance in (0.5, 0.7, 1.0, 1.5, 2.0, 3.0):
+        plan, slots = plan_round(sweep, false_alarm_funds=FalseAlarmFunds(balance, 0.25))
+        for experiment in slots:
+            holds = (x for x in plan.holds if experiment.id in x.confirmations)
+            grant = min(x.false_alarm_grants[experiment.sender] for x in holds)
+            assert MAX_SPENT_SHARE * grant / (1 + grant) * (len(experiment.slots.sham_slots) + 1) >= 1
 
 
 @pytest.mark.parametrize(

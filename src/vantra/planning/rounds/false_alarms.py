@@ -8,7 +8,9 @@ from collections import defaultdict
 from collections.abc import Iterable
 
 import numpy as np
+from numpy.typing import NDArray
 
+from vantra.experiment.lag import FloatArray
 from vantra.experiment.trains import compute_needed_deflection, count_min_cells
 from vantra.planning.rounds.demand import Requests
 from vantra.planning.rounds.fleet import FleetArrays
@@ -62,14 +64,22 @@ def lend_budget(fleet: FleetArrays, funds: FalseAlarmFunds, requests: Requests) 
     return requests._replace(grants=grants, cell_counts=counts, min_cell_counts=min_counts, cells=cells)
 
 
+def _limit_sum(amounts: FloatArray, limit: float) -> FloatArray:
+    return amounts * (limit / amounts.sum()) if amounts.sum() > limit else amounts
+
+
 def list_grants(
-    fleet: FleetArrays, funds: FalseAlarmFunds, requests: Requests
+    fleet: FleetArrays, funds: FalseAlarmFunds, requests: Requests, is_slot: NDArray[np.bool_]
 ) -> dict[int, dict[str, float]]:
-    """Return `Hold.false_alarm_grants` by loop index, for a round that serves all of `requests`."""
+    """Return `Hold.false_alarm_grants` by loop index, for a round that serves all of `requests`.
+
+    The trains yield first, because a slot with a lower level than planned can detect nothing.
+    """
     rows, grants = np.flatnonzero(requests.grants), defaultdict[int, dict[str, float]](dict)
     amounts = requests.grants[rows].astype(float)
-    if amounts.sum() > (limit := GRANTED_SHARE * funds.balance):
-        amounts *= limit / amounts.sum()
+    is_slot = is_slot[rows]
+    amounts[is_slot] = _limit_sum(amounts[is_slot], LENT_SHARE * funds.balance)
+    amounts[~is_slot] = _limit_sum(amounts[~is_slot], GRANTED_SHARE * funds.balance - amounts[is_slot].sum())
     for receiver, sender, amount in zip(
         requests.receivers[rows].tolist(), requests.senders[rows].tolist(), amounts.tolist(), strict=True
     ):

@@ -57,6 +57,7 @@ class _Pass(NamedTuple):
     width: int
     gap: int
     slot_count: int
+    grant: float  # The least for each of its attempts.
 
 
 def _compute_widths(demand: RoundDemand, requests: Requests) -> FloatArray:
@@ -114,17 +115,17 @@ def _choose_pass(candidates: _Candidates, max_length: int, budget: float) -> _Pa
     """Return the pass that saves the most, within the false-alarm `budget`. `candidates` are by length."""
     best, best_saving = None, 0.0
     for index, (sham_count, level) in enumerate(zip(SHAM_COUNTS.tolist(), LEVELS.tolist(), strict=True)):
-        widths = candidates.widths[:, index]
+        widths, grant = candidates.widths[:, index], level / (1 - level)
         shapes = np.column_stack([widths, candidates.gaps])[np.isfinite(widths)].astype(np.int64)
         for width, gap in np.unique(shapes, axis=0).tolist():
             is_fitting = (widths <= width) & (candidates.gaps <= gap) & (candidates.lengths > width + gap)
             rows = np.flatnonzero(is_fitting)[: max(max_length // (width + gap) - sham_count, 0)]
-            rows = rows[candidates.attempt_counts[rows].cumsum() * level / (1 - level) <= budget]
+            rows = rows[candidates.attempt_counts[rows].cumsum() * grant <= budget]
             length = (len(rows) + sham_count) * (width + gap)
             saving = candidates.lengths[rows].sum() - MIN_LENGTH_RATIO * length
             # Saving per slot: a wide pass must not take the strong suspects that narrow slots would serve.
             if len(rows) >= MIN_SLOT_COUNT and saving / length > best_saving:
-                best, best_saving = _Pass(rows, width, gap, len(rows) + sham_count), saving / length
+                best, best_saving = _Pass(rows, width, gap, len(rows) + sham_count, grant), saving / length
     return best
 
 
@@ -168,6 +169,7 @@ def interleave_trains(
         return requests, request_jobs
     by_resource = _list_candidates(fleet, demand, requests, request_jobs, jobs)
     max_grants = np.full(len(jobs.senders), np.inf, np.float32)
+    is_waiting = np.zeros(len(jobs.senders), bool)
     overheads = (demand.settling_cells + 2 * demand.lag_cells)[requests.channels] * (requests.cell_counts > 0)
     overheads = reduce_groups(np.maximum, request_jobs, overheads, np.zeros(len(jobs.senders)))
     overheads += jobs.lead_cells + REFERENCE_CELLS
@@ -176,9 +178,15 @@ def interleave_trains(
         share = max(fleet.member_counts[resource] / len(fleet.loop_ids), 1 / len(by_resource))
         budget = LENT_SHARE * funds.balance * share
         max_length = int(_compute_max_length(fleet, demand, resource) - overheads[candidates.jobs].max())
-        for members, shape in _iterate_passes(candidates, max_length, budget):
-            _write_pass(jobs, members, shape)
-            max_grants[members.jobs] = budget / max(members.attempt_counts.sum(), 1)
+        passes = list(_iterate_passes(candidates, max_length, budget))
+        # Below its level a pass detects nothing, so those that the budget does not cover wait.
+        debits = np.cumsum([x.attempt_counts.sum() * shape.grant for x, shape in passes])
+        for (members, shape), debit in zip(passes, debits.tolist(), strict=True):
+            if debit <= budget:
+                _write_pass(jobs, members, shape)
+                max_grants[members.jobs] = shape.grant * budget / max(debits[debits <= budget][-1], 1e-12)
+            else:
+                is_waiting[members.jobs] = True
     is_slot = jobs.slot_counts[request_jobs] > 0
     requests = requests._replace(
         grants=np.minimum(requests.grants, max_grants[request_jobs]),
@@ -187,6 +195,7 @@ def interleave_trains(
     # A retest would hold its loops for the whole pass, and a washout would have to precede all slots.
     is_in_pass = np.bincount(requests.senders, is_slot)[requests.senders] > 0
     is_kept = np.where(is_slot, requests.cell_counts > 0, ~is_in_pass | (requests.washout_cells == 0))
+    is_kept &= ~is_waiting[request_jobs]
     return requests.select_rows(is_kept), request_jobs[is_kept]
 
 

@@ -105,7 +105,7 @@ class RoundPlanner:
         unavailable_loops = demand.list_unavailable_neighbors(loops)
         covariates = self._list_covariates(demand, requests, hold_cells)
         retested_senders = self._list_retested_senders(requests)
-        grants = list_grants(fleet, request.false_alarm_funds, requests)
+        grants = list_grants(fleet, funds, requests, jobs.slot_counts[request_jobs] > 0)
         holds = tuple(
             Hold(
                 fleet.loop_ids[loop],
