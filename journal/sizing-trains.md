@@ -24,3 +24,14 @@ its looks are discarded, it does not count toward the three, and the pair's late
 A real slow part costs one extra train of two or three loops.
 
 What remains is a relay that cancels a real slow part to within that tolerance. The size is then the one from before the train, with a narrower error.
+
+## One pulse instead of a train, on a busy lock
+
+On one feed of 150 loops, 62 sizing trains took 19.5 of the lock's 106 hours, and the last 13 hours of the sweep. Nearly all refuted a slow part of 300 s. A train keeps its locks during its neutral cells,
+so the planner [tried](sizing-pulses.diff) one pulse of 1.5 cells, with other senders in its references. One pulse refutes less, so more were repeated, and as a screening request it also holds the noisy neighbours. It was rejected.
+
+| ideal sweeps from one state, one run each | sizing experiments | their hours of the lock | their held loop-hours | sweep hours |
+| --- | --- | --- | --- | --- |
+| **Trains** | 62 | 19.5 | 197 | 125 |
+| A pulse for each first train | 66 | 15.1 | 320 | 121 |
+| A pulse for every train that holds no bystander | 89 | 13.6 | 756 | 125 |

@@ -17,7 +17,7 @@ from vantra.experiment.lag import FloatArray
 from vantra.experiment.slots import draw_slots
 from vantra.experiment.trains import MAX_SPENT_SHARE, compute_needed_deflection
 from vantra.planning.rounds.arrays import IntArray, group_values, reduce_groups, round_nearest, round_up
-from vantra.planning.rounds.demand import MAX_WAITING_LATENESS, Requests, RoundDemand
+from vantra.planning.rounds.demand import Requests, RoundDemand
 from vantra.planning.rounds.false_alarms import LENT_SHARE
 from vantra.planning.rounds.fleet import FleetArrays
 from vantra.planning.rounds.jobs import Jobs
@@ -83,9 +83,8 @@ def _list_candidates(
     trains, train_jobs = requests.select_rows(is_train), request_jobs[is_train]
     widths = _compute_widths(demand, trains)
     widths[fleet.is_mixed[trains.channels] | ~trains.holds_relays | (trains.washout_cells > 0)] = np.inf
-    # An aligned train holds few loops, so a slot replaces it only if the lock's time is scarce.
-    is_scarce = (trains.ration_weights > 0) | (demand.lateness[trains.senders] > MAX_WAITING_LATENESS)
-    widths[trains.is_aligned & ~is_scarce] = np.inf
+    # An aligned train holds few loops, so a slot replaces it only if the lock's time is rationed.
+    widths[trains.is_aligned & (trains.ration_weights == 0)] = np.inf
     widths = reduce_groups(np.maximum, train_jobs, widths, np.zeros((count, len(SHAM_COUNTS))))
     lags = reduce_groups(np.maximum, train_jobs, demand.lag_cells[trains.channels], np.zeros(count))
     is_excluded = (fleet.dwell_cells > 0) | demand.was_interrupted | (demand.guardrail_gap_cells > 0)
