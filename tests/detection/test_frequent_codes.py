@@ -120,3 +120,9 @@ def test_quantum_of_earlier_holds_shows_a_code_in_a_hold_without_noise():
     values[(phases % 2 == 0) & (np.arange(28) % 2 == 1)] = -1
     assert not find_coarse_codes(values, phases % 2 == 0, phases)
     assert find_coarse_codes(values, phases % 2 == 0, phases, 7.0) == [-1]
+
+
+@pytest.mark.filterwarnings("error::RuntimeWarning")
+def test_tiny_lattice_beside_huge_codes_causes_no_overflow():
+    values = np.resize([0.0, 9e17, 0.0, 1e-300, 0.0, 9e17, 0.0], 70)
+    assert find_coarse_codes(values, np.ones(70, bool), np.zeros(70, np.intp)) == []

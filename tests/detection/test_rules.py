@@ -7,6 +7,7 @@ from tests.detection.response_plant import Response, ResponseSweep
 from tests.detection.sweeps import ChangingSweep, build_coupling, build_scenario
 from tests.detection.synthetic_channel import MIN_EFFECT, TRIAL, Hold, build_channel
 from vantra.detection.channel import ChannelState
+from vantra.detection.evidence import Washout, WashoutLooks
 from vantra.detection.model.regression import SegmentFit
 from vantra.detection.rules import (
     calibration,
@@ -19,7 +20,7 @@ from vantra.detection.rules import (
     release,
     variance,
 )
-from vantra.detection.rules.interface import MeasurementRequest
+from vantra.detection.rules.interface import Bound, MeasurementRequest
 from vantra.detection.updates.combination import MODEL_RULES
 from vantra.experiment.lag import Lag
 from vantra.experiment.rule_ids import RuleId
@@ -110,6 +111,11 @@ def test_pair_that_no_look_decides_ends_only_through_the_effort_rule(has_rule, m
     sweep = ResponseSweep("ab", [], seed=0)
     sweep.run_rounds(10)
     assert sweep.states["b"].undecided == ({"a": UndecidedReason.INCONCLUSIVE} if has_rule else {})
+
+
+def test_release_rule_accepts_looks_that_were_stored_without_their_washout_length():
+    washout = Washout(looks={0: WashoutLooks(count=1)})
+    assert isinstance(release.evaluate_rule(build_channel(), washout, 0)[0], Bound)
 
 
 def test_no_rule_changes_its_arguments(monkeypatch):

@@ -17,6 +17,7 @@ MIN_LATTICE_OFFSET = 0.1  # In quanta. It is twice the error of readings that ar
 MIN_INTERRUPTION_COUNT = 2  # A single one may be a spike of the pushed level.
 NOISE_QUANTA = 1.5  # Noise reaches the adjacent steps.
 MAX_LEVEL_CHANGE = 0.25  # Of the distance to a code. Readings that differ by less are at one level.
+MIN_QUANTUM = 1e-100  # With a smaller one, the square of a reading in quanta can overflow.
 
 
 def _list_adjacent_values(values: FloatArray, value: float) -> FloatArray:
@@ -51,7 +52,7 @@ def _are_codes(
     if len(distinct) < 2 or 2 * np.count_nonzero(neutral == level) < max(len(neutral), 1):
         return False
     quantum = find_lattice(np.diff(distinct))
-    if not quantum or np.abs(codes - level).min() < MIN_GAP * quantum:
+    if quantum < MIN_QUANTUM or np.abs(codes - level).min() < MIN_GAP * quantum:
         return False
     adjacent = _list_adjacent_values(values, level)
     for code in codes.tolist():

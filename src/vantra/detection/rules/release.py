@@ -7,6 +7,8 @@ Long holds supply most washouts at no cost. A pair without one requests it when 
 
 import math
 
+import numpy as np
+
 from vantra.detection.channel import ChannelState
 from vantra.detection.evidence import Washout, WashoutLooks
 from vantra.detection.model.coincidences import compute_min_event
@@ -106,7 +108,7 @@ def evaluate_rule(fit: ChannelState, history: Washout, sender: int) -> dict[int,
             history.steady_seconds if is_covered else 0.0, looks.washout_seconds if looks.count else 0.0
         )
         # The last readings of a washout are the reference, so a release must have ended before them.
-        seconds = max(math.floor(seconds - SETTLED_COUNT * fit.period_seconds), 0)
+        seconds = max(float(np.floor(seconds - SETTLED_COUNT * fit.period_seconds)), 0.0)
         effect = min(history.steady_bound if is_covered else math.inf, compute_rise_bound(fit, looks))
-        results[row] = Bound(effect, release_seconds=float(seconds))
+        results[row] = Bound(effect, release_seconds=seconds)
     return results
