@@ -13,7 +13,8 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from vantra.experiment.rule_ids import RULE_ID_DTYPE, RuleId, append_rule_ids
+from vantra.experiment.rule_columns import RULE_ID_DTYPE, append_rule_ids
+from vantra.experiment.rule_ids import RuleId
 from vantra.fleet.model import Loop
 from vantra.fleet.probes import design_probes
 from vantra.fleet.topology import Topology
