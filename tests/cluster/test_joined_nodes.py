@@ -24,7 +24,7 @@ from vantra.fleet.topology import Topology
 from vantra.planning.sweeps.graph_cut import assign_resources
 from vantra.planning.sweeps.partitions import find_partition_number
 from vantra.planning.sweeps.placement import rank_nodes
-from vantra.protocol.messages import FEATURE_LEVEL, Hello, Welcome
+from vantra.protocol.messages import AGENT_PATH, FEATURE_LEVEL, Hello, Welcome
 from vantra.store.format import FORMAT_KEY
 from vantra.store.partitions import CutOptions, PartitionRecord, save_partitions
 
@@ -175,6 +175,9 @@ async def test_agents_are_routed_and_a_drain_moves_those_with_and_without_routes
         await wait_until(lambda: has_expected_endpoints(4))
         with pytest.raises(ApiError, match="is draining"):
             await open_client(cluster, index).get("/readyz")
+        headers = {"Authorization": f"Bearer {issue_credential(key, Role.LOOP, loops[0].id)}"}
+        async with session.get(urls[index] + AGENT_PATH, headers=headers) as response:
+            assert (response.status, response.headers["Connection"]) == (503, "close")
         assert re.search(rf"node-{index} +drained +1 +0 +0", (await run_vantra("nodes", "list"))[1])
         assert (await run_vantra("nodes", "resume", f"node-{index}"))[0] == 0
         await wait_until(lambda: has_expected_endpoints(5))

@@ -10,7 +10,7 @@ from aiohttp import WSCloseCode, WSMsgType, web
 
 from vantra.api.agent_limits import MESSAGES_PER_SECOND
 from vantra.api.credentials import Role
-from vantra.api.errors import ApiError
+from vantra.api.errors import ApiError, ErrorBody
 from vantra.api.routing import RequestContext, RouteTable
 from vantra.api.tcp_reset import reset_if_unacknowledged
 from vantra.fleet.model import Loop
@@ -121,7 +121,10 @@ async def connect_agent(context: RequestContext) -> web.StreamResponse:
     access, metrics, principal = context.services.access, context.services.metrics, context.principal
     limits = context.services.loop_limits[principal.subject]
     if context.coordinator.router.is_draining and context.coordinator.is_ready:
-        raise ApiError(503, "not_ready", "the node is draining")
+        body = msgspec.json.encode(ErrorBody("not_ready", "the node is draining"))
+        refusal = web.Response(status=503, body=body, content_type="application/json")
+        refusal.force_close()  # Behind a load balancer, the agent's next attempt would reuse the connection.
+        return refusal
     if not limits.admit_connection():
         raise ApiError(429, "too_many_requests", f"loop={principal.subject!r} exceeds its message rate")
     socket = web.WebSocketResponse(
