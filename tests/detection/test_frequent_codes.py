@@ -17,8 +17,8 @@ from vantra.detection.readings.error_codes import HoldValues
 from vantra.detection.readings.frequent_values import find_frequent_values
 
 
-def build_sweep(model=MODEL):
-    return StrictSweep(build_scenario("abc", [build_coupling("ab", 6)], model=model), 0)
+def build_sweep(model=MODEL, seed=0):
+    return StrictSweep(build_scenario("abc", [build_coupling("ab", 6)], model=model), seed)
 
 
 @pytest.mark.parametrize("quantum", [0.0, 2.0])
@@ -35,20 +35,23 @@ def build_sweep(model=MODEL):
 def test_hold_of_error_codes_changes_neither_the_noise_unit_nor_the_map(
     request, round_index, codes, rate, quantum
 ):
-    sweep, rng = build_sweep(replace(MODEL, quantum=quantum)), random.Random(0)
-    sweep.run_rounds(round_index)
-    results = sweep.execute_round(sweep.plan_round())
-    for observation, _ in results:
-        readings = observation.readings["load"]
-        readings[:] = [rng.choice(codes) if rng.random() < rate else x for x in readings]
-    sweep.analyze_holds(results)
-    assert all(x.ruled_out_effect < 4 for x in sweep.run_rounds(0).values())
-    verdicts = sweep.run_rounds(40)
-    assert all(y.coupled == (x == ("a", "b")) for x, y in verdicts.items())
-    if (codes, quantum) == ([-1.0, 0.0], 2.0):
-        request.applymarker(pytest.mark.xfail(strict=True, reason="adjacent_codes_shrink_quantum"))
-    assert verdicts.keys() == set(itertools.permutations("abc", 2))
-    assert max(decode_evidence(x).channels[0].noise.unit for x in sweep.states.values()) < 2
+    # The known bug spares about a third of the seeds.
+    is_known_bug = (codes, quantum) == ([-1.0, 0.0], 2.0)
+    for seed in range(4 if is_known_bug else 1):
+        sweep, rng = build_sweep(replace(MODEL, quantum=quantum), seed), random.Random(seed)
+        sweep.run_rounds(round_index)
+        results = sweep.execute_round(sweep.plan_round())
+        for observation, _ in results:
+            readings = observation.readings["load"]
+            readings[:] = [rng.choice(codes) if rng.random() < rate else x for x in readings]
+        sweep.analyze_holds(results)
+        assert all(x.ruled_out_effect < 4 for x in sweep.run_rounds(0).values())
+        verdicts = sweep.run_rounds(40)
+        assert all(y.coupled == (x == ("a", "b")) for x, y in verdicts.items())
+        if is_known_bug:
+            request.applymarker(pytest.mark.xfail(strict=True, reason="adjacent_codes_shrink_quantum"))
+        assert verdicts.keys() == set(itertools.permutations("abc", 2))
+        assert max(decode_evidence(x).channels[0].noise.unit for x in sweep.states.values()) < 2
 
 
 @pytest.mark.parametrize("baseline", [-9e17, None], ids=["level", "range"])

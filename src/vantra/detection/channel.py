@@ -32,6 +32,7 @@ from vantra.protocol.verdicts import EXCESS_TRIALS
 VISIBLE_SCORE = 3.0
 CERTAIN_SCORE = 6.0  # A response of more is clearly not zero.
 STRONG_SCORE = 12.0  # A train confirms a response of more at once, unless the model misdescribes it.
+STRONG_MULTIPLE = 5.0  # Of `min_effect`, for such a response.
 MAX_SETTLING_FRACTION = 0.5  # Of the hold cap. No push shows the steady state of a longer time constant.
 # The bound on the lag of a channel that its own loop does not move is a ninth of the hold cap, within
 # these limits: three time constants for a pulse, and two each for settling and both references.
@@ -175,19 +176,21 @@ class ChannelState:
 
     def is_misdescribed(self, sender: int) -> bool:
         """Return whether there is a response to `sender` that the model cannot be trusted to describe."""
-        if (
-            (neighbor := self.model.neighbors.get(sender)) is None
-            or neighbor.raw_responses
-            or neighbor.has_step_tests
-        ):
+        neighbor = self.model.neighbors.get(sender)
+        if neighbor is None or neighbor.raw_responses or neighbor.has_step_tests:
             return neighbor is not None
         tests = self.tests[slice(*self._keys.searchsorted([sender << 16, sender + 1 << 16]))]
         if not len(tests := tests[tests["score"] > (CERTAIN_SCORE if self.is_level else STRONG_SCORE)]):
             return False
         if self.is_level or any(self.is_unsettled(sender, x) for x in tests["probe"].tolist()):
             return True
+        # An asymmetric help, as through a moving maximum, often has a harm that short pulses do not show.
+        is_helpful = (HARMFUL_SIGNS[self.configuration.goal] * tests["effect"] < 0).all()
+        if neighbor.is_confirmed and neighbor.shapes and is_helpful and not neighbor.spreads:
+            return True
         # A spread explains excursions, and a shape often needs a second train, with washouts.
         has_failed = tests["failure_count"] > bool(neighbor.shapes)
+        has_failed &= np.abs(tests["effect"]) > STRONG_MULTIPLE * self.min_effect  # Noise fails a weaker one.
         return bool(not neighbor.spreads and (has_failed | (tests["raw_bound"] > 0)).any())
 
     def mark_uncleared(self, ranges: int) -> NDArray[np.bool_]:
@@ -198,7 +201,7 @@ class ChannelState:
         tests = self.tests
         is_known = (tests["score"] > VISIBLE_SCORE) | ((tests["deficit"] == 0) & np.isfinite(tests["error"]))
         for sender, neighbor in self.model.neighbors.items():
-            if neighbor.unfinished_probes and not neighbor.has_step_tests:
+            if neighbor.unfinished_probes:
                 is_known &= (tests["sender"] != sender) | ~np.isin(tests["probe"], neighbor.unfinished_probes)
         return np.asarray(self.mark_uncleared(ranges) & ~(is_coupled[tests["sender"]] & is_known))
 

@@ -153,8 +153,13 @@ def are_effects_different(old: Sequence[Effect], new: Sequence[Effect]) -> bool:
     )
 
 
-def review_effects(channel: ChannelState, sender: int, effects: list[Effect]) -> list[Effect]:
-    """Return the pair's `effects` after the channel's step tests. The confirmed one stays first."""
+def review_effects(
+    channel: ChannelState, sender: int, effects: list[Effect], train_effect: float
+) -> list[Effect]:
+    """Return the pair's `effects` after the channel's step tests. The confirmed one stays first.
+
+    `train_effect` is the mean of its rise and its fall.
+    """
     if not (channel.is_misdescribed(sender) or channel.model.neighbors.get(sender, Neighbor()).shapes):
         return effects
     effects, model = list(effects), channel.model
@@ -173,8 +178,6 @@ def review_effects(channel: ChannelState, sender: int, effects: list[Effect]) ->
             effects[index] = reviewed
         elif index:
             del effects[index]
-        else:  # A train has proven it, and only its size is in doubt.
-            effects[0] = replace(
-                effects[0], effect_error=max(effects[0].effect_error, abs(effects[0].effect) / 2)
-            )
+        else:  # A train has proven it, so its edges remain as a rough size.
+            effects[0] = replace(effects[0], effect=train_effect, effect_error=abs(train_effect) / 2)
     return effects

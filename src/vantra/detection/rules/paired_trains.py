@@ -62,8 +62,8 @@ def request_latch_train(channel: ChannelState, test: int, is_confirmed: bool) ->
         (tests["sender"] == sender) & (tests["probe"] == _find_opposite_probe(channel, sender, probe))
     ]
     signs = np.sign(opposites["effect"] * effect) * (opposites["score"] > CERTAIN_SCORE)
-    # The opposite probe shows nothing until it follows this one, so one attempt finds out.
-    is_untried = shape.fall.total_seconds > channel.max_hold_seconds and not tests["failure_count"][test]
+    # The opposite probe shows nothing until it follows this one, so every second attempt finds out.
+    is_untried = shape.fall.total_seconds > channel.max_hold_seconds and not tests["failure_count"][test] % 2
     if not len(signs) or signs[0] >= is_untried:
         return None
     # If the clearer opposite response returns at neutral, this level is probably its late release.

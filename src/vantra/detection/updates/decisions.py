@@ -350,7 +350,7 @@ class Decisions:
             for x in itertools.chain(*effects.values())
         ]
         for channel in self._ledger.channels:
-            listed = review_effects(channel, sender, listed)
+            listed = review_effects(channel, sender, listed, (verdict.rise - verdict.fall) / 2)
         return [replace(x, min_effect=min_effects.get(x.channel)) for x in listed]
 
     def _list_revised_senders(self, is_selected: NDArray[np.bool_]) -> list[int]:

@@ -14,7 +14,7 @@ import numpy as np
 from vantra.detection.channel import VISIBLE_SCORE, ChannelState
 from vantra.detection.evidence import Neighbor
 from vantra.detection.ledger import Ledger, Suspect
-from vantra.detection.model.step_tests import count_step_attempts
+from vantra.detection.model.step_tests import measure_step
 from vantra.detection.readings.phases import CompletedPush, Push
 from vantra.detection.rules.release import START_TOLERANCE_TRIALS
 from vantra.detection.updates.segments import Readings
@@ -30,9 +30,10 @@ def _has_late_release(channel: ChannelState, sender: int) -> bool:
 
 
 def _has_step_test(channel: ChannelState, sender: int, probe: int) -> bool:
-    """Such a test is a look of this kind already, and a new measurement would discard it."""
+    """Return whether the probe's effect rests on step tests, which a new measurement would discard."""
     neighbor = channel.model.neighbors.get(sender, Neighbor())
-    return neighbor.has_step_tests and count_step_attempts(channel, (sender, probe)) > 0
+    step = measure_step(channel, (sender, probe)) if neighbor.has_step_tests else None
+    return bool(step and (step.is_significant or probe in neighbor.raw_responses))
 
 
 def list_doubtful_tests(ledger: Ledger, sender: int, verdict: Verdict) -> list[Suspect]:
