@@ -36,7 +36,7 @@ from vantra.protocol.messages import (
 
 PUBLIC_PATHS = {"/healthz", "/readyz", "/v1/openapi.json"}
 # `test_owner_reads` checks that these show a loop only its own pairs.
-LOOP_READ_PATHS = ("/v1/status", "/v1/loop", "/v1/loop/couplings", "/v1/pair", "/v1/limits")
+LOOP_READ_PATHS = ("/v1/status", "/v1/loop", "/v1/loop/couplings", "/v1/pair", "/v1/limits", "/v1/findings")
 
 
 def list_expected_roles(route):

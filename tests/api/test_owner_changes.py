@@ -32,6 +32,7 @@ def build_own_loop(loop_id, resource="chw", channel=None, **fields):
     return loop
 
 
+SUCCESSOR = build_own_loop("a2", channel={"max": 30}, replaces="a")
 FLEET = {
     "resources": [{"id": x} for x in ("chw", "feed", "own", "grouped")],
     "loops": [
@@ -93,7 +94,7 @@ async def register_loop(server, loop, *resources):
         build_edit(build_own_loop("replica")),
         build_edit(build_own_loop("a", channel={"max": 35})),
         build_edit(build_own_loop("a")),
-        build_edit(build_own_loop("a2", channel={"max": 30}, replaces="a")),
+        {"loops": [SUCCESSOR], "removed_loops": ["a"], "expected_versions": {"a": 1}},
         build_edit(build_own_loop("alone", "own", {"max": 1}, max_hold_seconds=60)),
         build_edit(build_own_loop("new", "rack", {"max": 1})) | {"resources": [{"id": "rack"}]},
         {"removed_loops": ["a"], "expected_versions": {"a": 1}},
@@ -112,6 +113,8 @@ async def test_change_that_blocks_nobody_applies_at_once(team, edit):
         (build_edit(build_own_loop("a", channel={"max": 30, "min": 0})), "guardrail"),
         (build_edit(build_own_loop("a", channel={"max": 30, "unit": "K"})), "guardrail"),
         (build_edit(build_own_loop("replica", channel={"max": 30})), "guardrail"),
+        (build_edit(SUCCESSOR), "guardrail"),
+        (build_edit(build_own_loop("a", channel={"kind": "level"})), "its kind"),
         (build_edit(build_own_loop("a", max_hold_seconds=60)), "max_hold_seconds"),
         (build_edit(build_own_loop("a", trial_seconds=60)), "trial_seconds"),
         (build_edit(build_own_loop("a", max_pushes_per_day=1)), "max_pushes_per_day"),

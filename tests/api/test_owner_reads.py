@@ -134,6 +134,9 @@ async def test_owner_reads_all_of_its_pairs(team):
     assert await team.get("/v1/loops/offline") == ["a"]
     with pytest.raises(ApiError, match="restricted to owner 'compute'"):
         await team.get("/v1/pair", **PAIR)
+    assert await team.get("/v1/findings", resource="chw") == []
+    with pytest.raises(ApiError, match="restricted to owner 'compute'"):
+        await team.get("/v1/findings", resource="private-feed")
 
 
 async def test_concurrent_reads_of_one_url_are_not_shared_between_owners(server, team):

@@ -33,6 +33,10 @@ class Redactor:
     def covers_pair(self, sender: str, receiver: str) -> bool:
         return self._visibility.covers_pair(self._topology, sender, receiver)
 
+    def require_resource(self, resource_id: str) -> None:
+        if self._visibility.is_restricted:
+            self._visibility.require_resource(self._topology, resource_id)
+
     def select_loops(self, loop_ids: Iterable[str]) -> list[str]:
         return list(filter(self.covers_loop, loop_ids))
 

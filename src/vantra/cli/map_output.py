@@ -21,7 +21,7 @@ _PLOT_WIDTH = 70
 _MATRIX_LEGEND = (
     "H harmful, G coupled without a goal, C helpful, E coupled through another resource, . uncoupled,\n"
     "R uncoupled at a reduced amplitude, X undecided, O open, N not measured,\n"
-    "F uncoupled before a fleet change, - not a pair"
+    "F uncoupled before a fleet change, P a pair of other owners, - not a pair"
 )
 
 

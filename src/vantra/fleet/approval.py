@@ -53,7 +53,7 @@ def list_approval_reasons(topology: Topology, patch: FleetPatch, owner: str) -> 
             if any(x.owner != owner for lock in locks for x in members[lock]):
                 own_loops = [x for x in members[resource] if x.owner == owner]
                 suffix = f"resource {format_value(resource)}, which other owners use"
-                changes = _compare_membership(loop, resource, own_loops, topology.settings)
+                changes = _compare_membership(loop, resource, own_loops, new)
                 reasons += (f"loop {format_value(loop.id)}: {change} {suffix}" for change in changes)
     return reasons
 
@@ -79,21 +79,22 @@ def _count_members(topology: Topology, resource: str) -> int:
     return len({loop_id for index in indexes for loop_id in index.get(resource, ())})
 
 
-def _compare_membership(
-    loop: Loop, resource: str, own_loops: Sequence[Loop], settings: Settings
-) -> Iterator[str]:
+def _compare_membership(loop: Loop, resource: str, own_loops: Sequence[Loop], new: Topology) -> Iterator[str]:
     """`own_loops` are the owner's present members of `resource`, which an operator has accepted."""
     if not own_loops:
         yield "joins"
         return
-    predecessors = [x for x in own_loops if x.id in (loop.id, loop.replaces)]
+    # While the replaced loop stays, a copy of its guardrail is a further guardrail.
+    predecessors = [
+        x for x in own_loops if x.id == loop.id or (x.id == loop.replaces and x.id not in new.loops)
+    ]
     for channel in loop.channels:
         if resource in loop.get_channel_resources(channel):
             earlier = [y for x in predecessors for y in x.channels if resource in x.get_channel_resources(y)]
             if channel.has_guardrail and not any(_is_guardrail_within(channel, x) for x in earlier):
                 yield f"adds or tightens the guardrail of channels.{channel.id} on"
-    accepted = [_list_demands(x, settings) for x in (Loop("", ()), *own_loops)]
-    for field, demand in _list_demands(loop, settings).items():
+    accepted = [_list_demands(x, new.settings) for x in (Loop("", ()), *own_loops)]
+    for field, demand in _list_demands(loop, new.settings).items():
         if demand > max(x.get(field, 0.0) for x in accepted):
             yield f"its {field} can delay the experiments on"
 
@@ -117,6 +118,7 @@ def _list_demands(loop: Loop, settings: Settings) -> _Demands:
         # These two free the resources without a report of neutral.
         "fenced_actuator": loop.fenced_actuator,
         "max_apply_seconds": -(math.inf if loop.max_apply_seconds is None else loop.max_apply_seconds),
+        "kind": any(x.kind in ("counter", "level") for x in loop.channels),
         "lag_seconds": max((x.lag_seconds for x in loop.channels), default=0.0),
         "max_lag_seconds": max((x.max_lag_seconds or 0.0 for x in loop.channels), default=0.0),
     }

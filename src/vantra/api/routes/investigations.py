@@ -5,7 +5,7 @@ from typing import Annotated
 import msgspec
 from msgspec.structs import replace
 
-from vantra.api.routing import OPERATORS, READERS, RequestContext, RouteTable
+from vantra.api.routing import OPERATORS, READERS, READERS_AND_LOOPS, RequestContext, RouteTable
 from vantra.api.schemas import Identifier, Input
 from vantra.protocol.investigations import Investigation, InvestigationRequest, ReceiverFindings
 
@@ -54,10 +54,12 @@ async def list_investigations(context: RequestContext, query: InvestigationsQuer
     return [x for x in investigations if context.redactor.covers_loop(x.request.loop)]
 
 
-@routes.register_route("GET", "/v1/findings", READERS, serves_owners=True, requires_time=False)
+@routes.register_route("GET", "/v1/findings", READERS_AND_LOOPS, serves_owners=True, requires_time=False)
 async def list_findings(context: RequestContext, query: FindingsQuery) -> list[ReceiverFindings]:
     """List, by receiver, the harms that investigations have confirmed, and what they could not explain."""
     result, redactor = [], context.redactor
+    if query.resource:
+        redactor.require_resource(query.resource)
     for entry in await context.coordinator.investigations.list_findings(
         query.loop, query.receiver, query.resource
     ):
