@@ -20,8 +20,8 @@ ROUND_COUNTER_KEY = f"{ROUND_PREFIX}counter"
 MAX_LOGGED_COUNT = 1024
 
 _LOG_KEY = "saved-rounds"
-_LEDGER_PREFIX = "ledger/"
-_LEDGER_PAGE_SIZE = 32
+LEDGER_PREFIX = "ledger/"
+LEDGER_PAGE_SIZE = 32
 _ITEMS_PER_YIELD = 256
 
 
@@ -116,7 +116,7 @@ def get_plan_key(round_id: int) -> str:
 
 
 def _get_usage_key(round_id: int) -> str:
-    return f"{_LEDGER_PREFIX}{round_id:012d}"
+    return f"{LEDGER_PREFIX}{round_id:012d}"
 
 
 class RoundRepository:
@@ -211,7 +211,7 @@ class RoundRepository:
         self, build_fallback: Callable[[int], Awaitable[RoundUsage]] | None = None
     ) -> AsyncIterator[RoundUsage]:
         """Yield the ledger in the order of round ids, with `build_fallback(round_id)` for a corrupt entry."""
-        async for page in iterate_pages(self._store, _LEDGER_PREFIX, page_size=_LEDGER_PAGE_SIZE):
+        async for page in iterate_pages(self._store, LEDGER_PREFIX, page_size=LEDGER_PAGE_SIZE):
             for entry in page.entries:
                 usage = None
                 with SkipCorruptRecord(entry.key) if build_fallback else nullcontext():
@@ -221,7 +221,7 @@ class RoundRepository:
                 if usage:
                     yield usage
                 elif build_fallback:
-                    yield await build_fallback(int(entry.key.removeprefix(_LEDGER_PREFIX)))
+                    yield await build_fallback(int(entry.key.removeprefix(LEDGER_PREFIX)))
 
     async def verify_rounds(self) -> set[int]:
         """Decode the counter and the unfinished rounds, and return the fleet versions that these need."""

@@ -15,7 +15,7 @@ from vantra.store.codec import SkipCorruptRecord
 from vantra.store.interface import Store
 from vantra.store.leases import LeaseRepository
 from vantra.store.mirror import follow_prefix
-from vantra.store.rounds import _LEDGER_PAGE_SIZE, _LEDGER_PREFIX
+from vantra.store.rounds import LEDGER_PAGE_SIZE, LEDGER_PREFIX
 
 # Event-loop time for which a receiver's summary is reused. Reading one takes about 1 ms.
 SUMMARY_CACHE_SECONDS = 300.0
@@ -50,13 +50,11 @@ class LoopActivity:
 
     async def run(self) -> None:
         await self._is_requested.wait()
-        async with aclosing(
-            follow_prefix(self._store, _LEDGER_PREFIX, page_size=_LEDGER_PAGE_SIZE)
-        ) as updates:
+        async with aclosing(follow_prefix(self._store, LEDGER_PREFIX, page_size=LEDGER_PAGE_SIZE)) as updates:
             async for update in updates:
                 for key in (change.key for change in update.changes if change.value is not None):
                     with SkipCorruptRecord(key):
-                        round_id = int(key.removeprefix(_LEDGER_PREFIX))
+                        round_id = int(key.removeprefix(LEDGER_PREFIX))
                         if usage := await self._rounds.repository.load_usage(round_id):
                             self._add_usage(usage)
                 self._is_loaded.set()
