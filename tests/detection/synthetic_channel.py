@@ -14,7 +14,8 @@ from vantra.detection.evidence import (
 from vantra.detection.ledger import Ledger
 from vantra.detection.model.own_lag import OwnLag
 from vantra.detection.receiver import open_pairs
-from vantra.detection.updates.estimation import PairContext, update_tests
+from vantra.detection.updates.estimation import update_tests
+from vantra.detection.updates.response_times import PairContext
 from vantra.experiment.demand import LagPolicy
 from vantra.experiment.lag import Lag
 from vantra.fleet.model import Channel

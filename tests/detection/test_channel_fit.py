@@ -315,3 +315,10 @@ def test_neighbor_that_holds_does_not_explain_the_noise_of_a_hidden_one(explored
     explorers = [(0, -1.0, held_until, True, False), (1, 0.0, 0.0, False, False)]
     segment.explorers = np.array(explorers, EXPLORER_DTYPE).tobytes()
     assert add_segments(channel, [segment]).model.noise.is_unexplained == is_unexplained
+
+
+def test_one_noisy_hold_does_not_double_the_noise_unit():
+    rng = np.random.default_rng(0)
+    noises = (deviation * rng.normal(size=100) for deviation in (1, 1, 1, 5))
+    segments = [build_segment(rng, index, [], noise=noise) for index, noise in enumerate(noises)]
+    assert add_segments(build_channel(), segments).model.noise.unit == pytest.approx(1, abs=0.15)

@@ -8,7 +8,7 @@ from collections import defaultdict
 
 from vantra.detection.evidence import FormerResponse, PairEvidence
 from vantra.detection.ledger import Ledger
-from vantra.detection.updates.estimation import list_response_times
+from vantra.detection.updates.response_times import list_response_times
 from vantra.fleet.coverage import list_covering_probes
 from vantra.protocol.verdicts import Verdict
 

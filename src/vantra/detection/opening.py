@@ -26,7 +26,7 @@ from vantra.detection.membership import add_later_senders, update_senders
 from vantra.detection.model.own_lag import OwnLag
 from vantra.detection.model.screening import MIN_DEFLECTION
 from vantra.detection.readings.sensor import Sensor
-from vantra.detection.updates.estimation import list_response_times
+from vantra.detection.updates.response_times import list_response_times
 from vantra.fleet.model import Channel, Loop
 from vantra.fleet.topology import Topology
 from vantra.protocol.verdicts import Effect, ReceiverState, Verdict

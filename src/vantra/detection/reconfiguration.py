@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from vantra.detection.evidence import TEST_DTYPE, ObservedResponse, decode_evidence, store_evidence
 from vantra.detection.ledger import Ledger
 from vantra.detection.receiver import open_pairs
-from vantra.detection.updates.estimation import list_response_times
+from vantra.detection.updates.response_times import list_response_times
 from vantra.fleet.coverage import list_covering_probes
 from vantra.fleet.model import Loop
 from vantra.fleet.topology import Topology

@@ -28,9 +28,10 @@ from vantra.detection.readings.phases import CompletedPush, HoldContext, Push
 from vantra.detection.readings.sensor import assume_dead_band, compute_visible_fraction
 from vantra.detection.rules.effort import MAX_EMPTY_COUNT
 from vantra.detection.updates.decisions import Decisions, merge_spans
-from vantra.detection.updates.estimation import PairContext, update_tests
+from vantra.detection.updates.estimation import update_tests
 from vantra.detection.updates.exact_values import restore_caused_values
 from vantra.detection.updates.further_probes import drop_released_readings
+from vantra.detection.updates.response_times import PairContext
 from vantra.detection.updates.segments import SegmentBuilder, ValidatedSegment
 from vantra.detection.updates.washouts import (
     count_missed_washout,

@@ -27,8 +27,8 @@ from vantra.detection.requests import (
 from vantra.detection.rules import effort
 from vantra.detection.rules.effort import MAX_EMPTY_COUNT
 from vantra.detection.updates.combination import open_deferred_tests
-from vantra.detection.updates.estimation import is_earlier_response, list_dated_tests, list_response_times
 from vantra.detection.updates.further_probes import list_doubtful_tests, remeasure_next_test
+from vantra.detection.updates.response_times import is_earlier_response, list_dated_tests, list_response_times
 from vantra.detection.updates.washouts import find_release_bound, request_coupled_washouts, request_washouts
 from vantra.detection.washout_lengths import is_release_too_late
 from vantra.experiment.demand import compute_held_limit
