@@ -8,6 +8,7 @@ from vantra.detection import effect_review
 from vantra.detection.effect_review import select_step_tests
 from vantra.detection.evidence import decode_evidence
 from vantra.detection.ledger import Ledger
+from vantra.detection.model import step_tests
 from vantra.protocol.verdicts import HOUR_SECONDS
 
 SEEDS = range(3)
@@ -49,6 +50,13 @@ def test_cleared_neighbor_holds_during_step_tests():
             step_count += 1
         sweep.analyze_holds(sweep.execute_round(plan))
     assert step_count
+
+
+def test_step_tests_end_if_no_hold_allows_one(monkeypatch):
+    monkeypatch.setattr(step_tests, "_find_first_pulse", lambda *_: (0.0, 0.0))
+    sweep = build_sweep(Tank(), 0)
+    verdict = sweep.run_rounds(45)["a", "b"]
+    assert verdict.coupled and not verdict.is_provisional and verdict.rate_per_hour
 
 
 def test_ordinary_couplings_need_no_step_test(monkeypatch):

@@ -177,7 +177,7 @@ class ChannelState:
     def is_misdescribed(self, sender: int) -> bool:
         """Return whether there is a response to `sender` that the model cannot be trusted to describe."""
         neighbor = self.model.neighbors.get(sender)
-        if neighbor is None or neighbor.raw_responses or neighbor.has_step_tests:
+        if neighbor is None or neighbor.raw_responses or neighbor.step_experiment_limit:
             return neighbor is not None
         tests = self.tests[slice(*self._keys.searchsorted([sender << 16, sender + 1 << 16]))]
         if not len(tests := tests[tests["score"] > (CERTAIN_SCORE if self.is_level else STRONG_SCORE)]):

@@ -22,7 +22,7 @@ from vantra.protocol.verdicts import Effect
 
 MAX_PULSE_COUNT = 4  # Step tests of one probe. Two suffice if they agree.
 MAX_ATTEMPT_COUNT = 7  # Other pushes can leave one without its neutral time.
-MAX_EXPERIMENT_COUNT = 100  # Of the pair. A sender's limits may never allow a step test.
+MAX_STEP_EXPERIMENT_COUNT = 24  # Of a pair. Its sender's limits may never allow a step test.
 MIN_SUPPORTING_SCORE = 1.0  # Of a step test that has the sign of a listed effect.
 MAX_RELATIVE_ERROR = 0.1  # Of a precise step test.
 MAX_RELATIVE_DIFFERENCE = 0.15  # Between such a test and an estimate that it confirms.
@@ -49,12 +49,12 @@ def select_step_tests(ledger: Ledger) -> dict[int, Suspect]:
     """Return, by confirmed sender, the test that needs a further step test most."""
     selected = {}
     for index, channel in enumerate(ledger.channels):
-        for sender in channel.model.neighbors:
+        for sender, neighbor in channel.model.neighbors.items():
             pair = ledger.pairs[sender]
-            is_due = (
-                pair.is_confirmed and ledger.is_open[sender] and pair.experiment_count < MAX_EXPERIMENT_COUNT
-            )
-            if not (is_due and channel.is_misdescribed(sender)):
+            is_due = pair.experiment_count < (neighbor.step_experiment_limit or math.inf)
+            if not (
+                is_due and pair.is_confirmed and ledger.is_open[sender] and channel.is_misdescribed(sender)
+            ):
                 continue
             keys = {x: (sender, int(channel.tests["probe"][x])) for x in _list_reviewed_rows(channel, sender)}
             steps = {row: measure_step(channel, key) for row, key in keys.items()}
@@ -90,57 +90,64 @@ def _convert_to_rate(channel: ChannelState, effect: Effect, seconds: float) -> E
     )
 
 
+def _is_integrating(channel: ChannelState, is_unsettled: bool, step: StepSize | None) -> bool:
+    """Return whether a response is a ramp. The readings of a counter are rates already."""
+    if channel.model.counter.is_counter or channel.configuration.kind == "gauge":
+        return False
+    # An undeclared level that a step test shows to settle has met a limit, or leaks.
+    is_ramp = step and step.rate and step.is_significant
+    return bool(channel.is_level or is_ramp or (is_unsettled and not (step and step.has_settled)))
+
+
+def _adopt_step(channel: ChannelState, effect: Effect, step: StepSize, is_integrating: bool) -> Effect | None:
+    """Return `effect` with the size of `step`, if that shows one. The size of an unlisted `effect` is 0."""
+    # A latch responds in only some pulses, so a listed effect needs less support than a new one.
+    min_score = MIN_SUPPORTING_SCORE if effect.effect * step.effect > 0 else VISIBLE_SCORE
+    if abs(step.effect) <= max(min_score * step.error, channel.min_effect):
+        return None
+    size, error, seconds = step.effect, step.error, step.seconds
+    if is_integrating and step.rate and step.is_significant:  # A delay lowers the mean rate of a whole pulse.
+        size, error = step.rate * seconds, 2 * error
+    lag_seconds = min(effect.lag_seconds or 0.0, seconds)
+    effect = replace(
+        effect, effect=size, effect_error=error, longest_push_seconds=seconds, lag_seconds=lag_seconds
+    )
+    return _convert_to_rate(channel, effect, seconds) if is_integrating else effect
+
+
 def _review_effect(
-    channel: ChannelState, sender: int, effect: Effect, step: StepSize | None, is_listed: bool
+    channel: ChannelState, sender: int, effect: Effect, step: StepSize | None
 ) -> Effect | None:
     """Return `effect` as far as `step` supports it, or the effect that `step` shows instead, if any."""
-    neighbor, probe = channel.model.neighbors[sender], effect.probe_index
-    is_level = not channel.model.counter.is_counter and channel.configuration.kind != "gauge"
-    is_unsettled = probe not in neighbor.raw_responses and channel.is_unsettled(sender, probe)
-    is_ramp = bool(step and step.rate and step.is_significant)
-    # An undeclared level that a step test shows to settle has met a limit, or leaks.
-    is_level &= channel.is_level or is_ramp or (is_unsettled and not (step and step.has_settled))
-    is_paired = probe in neighbor.raw_responses and neighbor.raw_responses[probe].is_paired
-    if is_listed and is_paired and step and not (step.is_significant or is_level):
+    responses, probe = channel.model.neighbors[sender].raw_responses, effect.probe_index
+    is_unsettled = probe not in responses and channel.is_unsettled(sender, probe)
+    is_integrating = _is_integrating(channel, is_unsettled, step)
+    is_paired = effect.effect and probe in responses and responses[probe].is_paired
+    if is_paired and step and not (step.is_significant or is_integrating):
         # The trains have shown a latch's whole swing. A push causes that or nothing, depending on its state.
         return replace(effect, effect=effect.effect / 2, effect_error=abs(effect.effect) / 4)
     seconds = step.seconds if step else effect.longest_push_seconds or channel.horizon_seconds
-    expected = _predict_change(channel, sender, effect, seconds) * is_listed
-    error = effect.effect_error * abs(expected / effect.effect) if expected else 0.0
+    expected, min_error = _predict_change(channel, sender, effect, seconds), 0.0
     if step:
-        difference = abs(expected - step.effect)
-        is_precise = step.error < MAX_RELATIVE_ERROR * abs(step.effect)
-        is_refuted = difference > max(
-            MAX_RELATIVE_DIFFERENCE * abs(step.effect), 0.0 if is_precise else VISIBLE_SCORE * step.error
+        difference, is_precise = (
+            abs(expected - step.effect),
+            step.error < MAX_RELATIVE_ERROR * abs(step.effect),
         )
-        is_rejected = seconds < compute_step_seconds(channel)
-        if is_refuted or not expected or (is_precise and (is_level or is_unsettled or is_rejected)):
-            # A latch responds in only some pulses, so a listed effect needs less support than a new one.
-            min_score = (
-                MIN_SUPPORTING_SCORE if is_listed and effect.effect * step.effect > 0 else VISIBLE_SCORE
-            )
-            if abs(step.effect) <= max(min_score * step.error, channel.min_effect):
-                return None
-            effect = replace(
-                effect, effect=step.effect, effect_error=step.error, longest_push_seconds=seconds
-            )
-            effect = replace(effect, lag_seconds=min(effect.lag_seconds or 0.0, seconds))
-            if is_level and is_ramp and step.rate:  # A delay would lower the mean rate of the whole pulse.
-                effect = replace(effect, effect=step.rate * seconds, effect_error=2 * step.error)
-            return _convert_to_rate(channel, effect, seconds) if is_level else effect
-        if expected * step.effect < 0 and probe not in neighbor.raw_responses and neighbor.raw_responses:
+        tolerance = max(
+            MAX_RELATIVE_DIFFERENCE * abs(step.effect), VISIBLE_SCORE * step.error * (not is_precise)
+        )
+        has_no_steady_state = is_integrating or is_unsettled or seconds < compute_step_seconds(channel)
+        if difference > tolerance or not expected or (is_precise and has_no_steady_state):
+            return _adopt_step(channel, effect, step, is_integrating)
+        if expected * step.effect < 0 and responses and probe not in responses:
             return None  # Only the model shows it, which the sender's other probe has refuted.
         # Two errors reach the part of the difference that the step test's own error does not explain.
         min_error = math.sqrt(max(difference**2 - step.error**2, 0.0)) / 2
-        error, effect = (
-            max(error, min_error),
-            replace(effect, effect_error=max(effect.effect_error, min_error)),
-        )
-    if not is_listed:
-        return None
-    if (is_level or is_unsettled) and expected:
+    if (is_integrating or is_unsettled) and expected:
+        error = max(effect.effect_error * expected / effect.effect, min_error)
         effect = replace(effect, effect=expected, effect_error=error, longest_push_seconds=seconds)
-    return _convert_to_rate(channel, effect, seconds) if is_level and expected else effect
+        return _convert_to_rate(channel, effect, seconds) if is_integrating else effect
+    return replace(effect, effect_error=max(effect.effect_error, min_error)) if effect.effect else None
 
 
 def are_effects_different(old: Sequence[Effect], new: Sequence[Effect]) -> bool:
@@ -171,10 +178,10 @@ def review_effects(
             empty = Effect(
                 model.id, probe, 0.0, 0.0, model.baseline, horizon_seconds=channel.counter_horizon_seconds
             )
-            effects += filter(None, [_review_effect(channel, sender, empty, step, is_listed=False)])
+            effects += filter(None, [_review_effect(channel, sender, empty, step)])
         elif effects[index].horizon_seconds and not model.counter.is_counter:
             continue  # An earlier review has converted it, and its test has no newer estimate.
-        elif reviewed := _review_effect(channel, sender, effects[index], step, is_listed=True):
+        elif reviewed := _review_effect(channel, sender, effects[index], step):
             effects[index] = reviewed
         elif index:
             del effects[index]

@@ -96,7 +96,7 @@ def _expect_effects(
     if not effects:
         neighbor = replace(neighbor, lag=None, is_slower=None, is_confirmed=False)
     effects.reverse()  # Of a probe's two moments, the first is the stronger evidence.
-    neighbor.has_step_tests = False
+    neighbor.step_experiment_limit = 0
     neighbor.previous_effects = {
         x.probe_index: x.effect for x in effects if verdict and _must_resolve(verdict, x)
     }

@@ -97,12 +97,12 @@ def assume_plant(topology: Topology, rng: random.Random) -> Scenario:
         parameter = rng.choice(list(sender.parameters))
         gain = topology.settings.min_effect * ASSUMED_MAX_EFFECT_RATIO ** rng.random()
         couplings.append(Coupling(sender.id, parameter, resource, receiver.id, channel_id, "linear", gain))
-    # An absolute effect has no meaning in the assumed plant's units.
+    # An absolute effect has no meaning in the assumed plant's units, and its channels are gauges.
     plain_loops = tuple(
         replace(
             loop,
             fenced_actuator=False,
-            channels=tuple(replace(channel, min_effect_absolute=None) for channel in loop.channels),
+            channels=tuple(replace(x, min_effect_absolute=None, kind=None) for x in loop.channels),
         )
         for loop in loops.values()
     )

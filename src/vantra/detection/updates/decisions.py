@@ -12,7 +12,12 @@ from numpy.typing import NDArray
 from vantra.detection.channel import CERTAIN_SCORE, VISIBLE_SCORE, ChannelState
 from vantra.detection.confirmation.budget import transfer_unused_budget
 from vantra.detection.confirmation.cfar import EdgeResult
-from vantra.detection.effect_review import are_effects_different, review_effects, select_step_tests
+from vantra.detection.effect_review import (
+    MAX_STEP_EXPERIMENT_COUNT,
+    are_effects_different,
+    review_effects,
+    select_step_tests,
+)
 from vantra.detection.evidence import Neighbor, ObservedResponse
 from vantra.detection.former_responses import drop_tested_responses, keep_untested_responses
 from vantra.detection.ledger import Ledger, Suspect
@@ -433,7 +438,9 @@ class Decisions:
             is_waiting[senders[channel.mark_waiting(is_confirmed)]] = True
         step_senders = list(steps := select_step_tests(ledger))
         for sender, step in steps.items():
-            ledger.channels[step.channel].model.neighbors[sender].has_step_tests = True
+            neighbor = ledger.channels[step.channel].model.neighbors[sender]
+            limit = ledger.pairs[sender].experiment_count + MAX_STEP_EXPERIMENT_COUNT
+            neighbor.step_experiment_limit = neighbor.step_experiment_limit or limit
         is_waiting[[*select_unsized_tests(ledger), *step_senders]] = True
         for sender in (
             ((is_pending | self._is_restated) & ~ledger.is_open & ~is_confirmed).nonzero()[0].tolist()

@@ -32,7 +32,7 @@ def _has_late_release(channel: ChannelState, sender: int) -> bool:
 def _has_step_test(channel: ChannelState, sender: int, probe: int) -> bool:
     """Return whether the probe's effect rests on step tests, which a new measurement would discard."""
     neighbor = channel.model.neighbors.get(sender, Neighbor())
-    step = measure_step(channel, (sender, probe)) if neighbor.has_step_tests else None
+    step = measure_step(channel, (sender, probe)) if neighbor.step_experiment_limit else None
     return bool(step and (step.is_significant or probe in neighbor.raw_responses))
 
 
