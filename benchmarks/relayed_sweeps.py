@@ -13,7 +13,9 @@ from msgspec.structs import replace
 from sweep_runs import start_pool
 
 from vantra.agent.alignment import Alignment
+from vantra.detection.confirmation.budget import PAIR_SHARE
 from vantra.fleet.model import Settings
+from vantra.planning.rounds.planner import RoundPlanner
 from vantra.protocol.alignment import AlignmentRecord
 from vantra.simulation.scenario import Coupling, ReactiveTuner, Scenario
 from vantra.simulation.scoring import exceeds_rate
@@ -42,16 +44,30 @@ def build_scenario() -> Scenario:
     )
 
 
-def has_false_verdict(seed: int, is_control: bool) -> bool:
-    """Return whether a train confirmed the pair while it had no direct effect."""
+def run_sweep(seed: int, is_control: bool) -> tuple[bool, float]:
+    """Return whether a train confirmed the pair while it had no direct effect, and the sum of the levels."""
+    levels, plan_round = [], RoundPlanner.plan_round
+
+    def record_levels(planner, request):
+        plan = plan_round(planner, request)
+        for hold in plan.holds if plan else ():
+            if hold.loop == RECEIVER and SENDER in hold.false_alarm_grants:
+                debit = (
+                    hold.false_alarm_grants[SENDER]
+                    + PAIR_SHARE * (1 - PAIR_SHARE) ** len(levels) * SETTINGS.false_alarm_rate
+                )
+                levels.append(debit / (1 + debit))
+        return plan
+
     with ExitStack() as stack:
+        stack.enter_context(patch.object(RoundPlanner, "plan_round", record_levels))
         if is_control:
             stack.enter_context(patch.object(Alignment, "_find_train_opening", lambda _, train, now: now))
             stack.enter_context(patch.object(AlignmentRecord, "is_aligned", return_value=True))
         result = run_simulation(build_scenario(), seed)
     hours = {row.token: row.time / 3600 % 24 for row in reversed(result.actuations) if row.loop == SENDER}
     verdicts = (x for x in result.verdicts if x.coupled and (x.sender, x.receiver) == (SENDER, RECEIVER))
-    return any(all(hours[token] > RELAYED_HOURS[0] for token in verdict.tokens) for verdict in verdicts)
+    return any(all(hours[x] > RELAYED_HOURS[0] for x in verdict.tokens) for verdict in verdicts), sum(levels)
 
 
 def main() -> int:
@@ -63,12 +79,10 @@ def main() -> int:
     arguments = parser.parse_args()
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.runs)
     with start_pool(arguments.processes) as pool:
-        false_count = sum(pool.map(has_false_verdict, seeds, [arguments.control] * len(seeds)))
-    rate = SETTINGS.false_alarm_rate * (1 + len(RELAYS))
-    print(
-        f"{false_count} false verdicts in {len(seeds)} runs; the receiver's budget is {rate * len(seeds):.1f}"
-    )
-    return exceeds_rate(false_count, len(seeds), rate)
+        results = pool.map(run_sweep, seeds, [arguments.control] * len(seeds))
+        false_count, allowed_count = map(sum, zip(*results, strict=True))
+    print(f"{false_count} false verdicts in {len(seeds)} runs; their levels allow {allowed_count:.1f}")
+    return exceeds_rate(false_count, len(seeds), allowed_count / len(seeds))
 
 
 if __name__ == "__main__":
