@@ -65,9 +65,12 @@ def run_sweep(seed: int, is_control: bool) -> tuple[bool, float]:
             stack.enter_context(patch.object(Alignment, "_find_train_opening", lambda _, train, now: now))
             stack.enter_context(patch.object(AlignmentRecord, "is_aligned", return_value=True))
         result = run_simulation(build_scenario(), seed)
-    hours = {row.token: row.time / 3600 % 24 for row in reversed(result.actuations) if row.loop == SENDER}
+    # A train that starts just before midnight reaches the direct hour.
+    direct_tokens = {
+        x.token for x in result.actuations if x.loop == SENDER and x.time / 3600 % 24 < DIRECT_HOURS[1]
+    }
     verdicts = (x for x in result.verdicts if x.coupled and (x.sender, x.receiver) == (SENDER, RECEIVER))
-    return any(all(hours[x] > RELAYED_HOURS[0] for x in verdict.tokens) for verdict in verdicts), sum(levels)
+    return any(direct_tokens.isdisjoint(verdict.tokens) for verdict in verdicts), sum(levels)
 
 
 def main() -> int:
