@@ -56,18 +56,21 @@ def test_daily_coupling_keeps_its_time_of_day_when_the_probes_are_reordered(plan
 
 
 def test_clearance_without_the_harmful_probe_keeps_the_range(plant):
-    plant.effects["first"] = lambda load: 2 * GAIN * max(0.0, load - 0.3)
+    # Steep enough for the limit to follow the knee, and not the noise.
+    plant.effects["first"] = lambda load: 8 * GAIN * max(0.0, load - 0.3)
 
     @plant.run_script
     async def run_test():
         await plant.run_sweep()
         await plant.run_diagnosis()
+        diagnosed_range = plant.get_range()
         plant.loops["sender"]["probes"] = [{"load": "low"}]
         await plant.apply_fleet()
         await plant.run_sweep()
         await asyncio.sleep(HOUR)
         resolved_count = (await plant.count_changes()).get("resolved", 0)
         assert (plant.get_range(), resolved_count) == ((-1, pytest.approx(0.33, abs=0.06)), 0)
+        assert plant.get_range() == diagnosed_range
 
 
 UNCOVERING_CHANGES = {
