@@ -92,6 +92,12 @@ async def test_costs_follow_the_ledger_of_the_current_sweep(server, store):
         )
     await wait_until(has_both_rounds)
 
+    async def has_waits():
+        return await read_held_seconds() == 154
+
+    await RoundRepository(store).finish_round(RoundUsage(93, 1, 0, wait_seconds={"a": 4}))
+    await wait_until(has_waits)
+
 
 async def test_filters_select_loops_and_a_large_scrape_is_refused(server, monkeypatch):
     async def list_loops(**query):

@@ -105,4 +105,5 @@ class LoopActivity:
         if usage.sweep_id == self.sweep_id and usage.round_id not in self._round_ids:
             self._round_ids.add(usage.round_id)
             self.held_seconds.update({x: loop.held_seconds for x, loop in usage.loops.items()})
+            self.held_seconds.update(usage.wait_seconds)
             self.pulse_counts.update({x: loop.pulse_count for x, loop in usage.loops.items()})
