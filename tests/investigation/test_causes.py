@@ -1,12 +1,15 @@
 """What an investigation finds in plants with different causes."""
 
 import asyncio
+import random
 
 import pytest
 from msgspec.structs import replace
 
 from tests.investigation.harness import LATENCY, RECEIVER, Incident, build_loop, build_loops, compute_minutes
+from vantra.fleet.model import Settings
 from vantra.protocol.investigations import CandidateStatus, Outcome
+from vantra.simulation.scenario import Coupling
 
 
 @pytest.mark.parametrize("converged", [{}, {"batch-7": 0.9}], ids=["exploring", "converged"])
@@ -75,6 +78,43 @@ def test_senders_that_harm_only_together_share_a_finding(converged):
     assert finding.senders == ("batch-0", "batch-1")
     first, second = (incident.list_intervals(x, "push") for x in finding.senders)
     assert not any(a < d and c < b for a, b in first for c, d in second)  # P1
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_slow_effect_has_its_size_within_the_stated_error(seed):
+    coupling = Coupling(
+        "batch-1", "u", "feed", RECEIVER, "latency", "linear", 25.0, time_constant_seconds=75.0
+    )
+    [finding] = (
+        Incident(build_loops(), None, seed=seed, couplings=(coupling,)).investigate_receiver().findings
+    )
+    expected = 25 * finding.sender_values["batch-1"]["u"]
+    assert abs(finding.effect - expected) < 3 * finding.effect_error < expected / 2
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_random_spikes_are_sized_by_their_mean_and_blame_no_partner(seed):
+    rng = random.Random(seed)
+    incident = Incident(build_loops(14), lambda u: 60 * (rng.random() < 0.5 * u("batch-1")), seed=seed)
+    result = incident.investigate_receiver()
+    [finding] = result.findings
+    expected = 30 * finding.sender_values["batch-1"]["u"]
+    assert finding.senders == ("batch-1",) and abs(finding.effect - expected) < 3 * finding.effect_error
+    assert result.ranking[1].probability <= 0.5
+
+
+def test_slow_channel_and_slow_neighbor_do_not_delay_the_ranking_for_a_fast_channel():
+    loops = [*build_loops(), build_loop("chiller", min_dwell_seconds=300)]
+    loops[0] = replace(loops[0], channels=(LATENCY, replace(LATENCY, id="heat", lag_seconds=150)))
+    incident = Incident(loops, lambda u: 20 * u("batch-1"), settings=Settings(max_hold_seconds=5400))
+
+    async def run_scenario():
+        investigation = await incident.start_investigation()
+        await asyncio.sleep(15 * 60)
+        return await incident.reload_investigation(investigation)
+
+    first = incident.run_test(run_scenario).ranking[0]
+    assert (first.sender, first.status) == ("batch-1", CandidateStatus.SUSPECT)
 
 
 def test_independent_senders_get_separate_findings():

@@ -142,6 +142,12 @@ def test_small_held_fraction_searches_in_groups_and_confirms_by_holds():
     assert (finding.senders, finding.method) == (("batch-2",), "hold")
 
 
+def test_requested_sender_that_may_not_push_does_not_keep_the_others_from_being_searched():
+    loops = [*build_loops(9), build_loop("hidden", "rack-9")]
+    incident = create_incident(loops, settings=Settings(max_held_fraction=0.2))
+    assert list_senders(incident.investigate_receiver(senders=("hidden",))) == [("batch-2",)]
+
+
 def test_daily_push_limit_and_a_short_cap_apply():
     loops = [
         x if x.id != "batch-2" else build_loop(x.id, max_pushes_per_day=3, max_hold_seconds=600)

@@ -69,15 +69,17 @@ def start_train(state, unheld_loops=()):
     return search.start_round(state, 1, step.trains, None, unheld_loops)
 
 
-def test_voided_trains_spend_their_levels_within_the_rate():
+def test_voided_trains_spend_their_levels_and_then_give_way_to_holds():
     rng, state = np.random.default_rng(3), search.SearchState(search_count=1)
-    for _ in range(search.MAX_ROUND_COUNT):
+    for _ in range(search.MAX_VOID_TRAIN_COUNT):
         train = draw_train(rng, VoidReason.LEASE_EXPIRED)
         state = search.apply_round(
             CASE, start_train(state), build_recording(compute_response(train), trains=(train,))
         )
-    assert [x.status for x in state.attempts] == ["void"] * search.MAX_ROUND_COUNT
-    assert sum(x.initial_level for x in state.attempts) < CASE.settings.false_alarm_rate
+    assert [x.status for x in state.attempts] == ["void"] * search.MAX_VOID_TRAIN_COUNT
+    assert [x.initial_level for x in state.attempts] == pytest.approx([0.001 / 3, 0.001 / 6, 0.001 / 10])
+    step = search.select_step(CASE, state, Ranking({"batch-0": 1.0}, [SUSPECT], []), ())
+    assert (len(step.trains), len(step.holds)) == (0, 1)
 
 
 @pytest.mark.parametrize(("gain", "expected"), [(0.0, "confirmed"), (0.1, "failed")])

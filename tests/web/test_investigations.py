@@ -67,6 +67,9 @@ async def test_loop_page_starts_follows_and_cancels_an_investigation(server, pag
     )
     await expect(first_row).to_have_text("fanSuspect97%temp +4 °Csetpoint = 21.5")
 
+    await open_route(page, server, "operations")
+    await expect(page.get_by_text("Running: 1 investigation.")).to_be_visible()
+    await page.go_back()
     await confirm_action(page, "Cancel investigation")
     await expect(card.get_by_role("status")).to_have_text("It was cancelled.")
     await expect(card.get_by_role("button")).to_have_count(0)

@@ -13,7 +13,8 @@ def _format_effect(row: Json) -> str | None:
     if row["effect"] is None:
         return None
     subject = row["channel"] if row["moment"] == "mean" else f"standard deviation of {row['channel']}"
-    return f"{subject} {row['effect']:+.3g} {row['unit']}".rstrip()
+    error = f" ± {row['effect_error']:.2g}" if row.get("effect_error") else ""
+    return f"{subject} {row['effect']:+.3g}{error} {row['unit']}".rstrip()
 
 
 def _format_values(values: Mapping[str, float]) -> str:

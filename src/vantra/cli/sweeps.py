@@ -63,6 +63,7 @@ def _print_status(status: dict[str, Any]) -> None:
             "loops": "{loop_count} ({online_loop_count} online, {held_loop_count} held)".format(**status),
             "emergency stops": status["stop_count"],
             "quarantines": status["quarantine_count"],
+            "investigations": status.get("investigation_count") or None,
             "blackout until": format_time(status["blackout_until"]),
             "next sweep": format_time(status["next_scheduled_at"]) or "not scheduled",
             **(

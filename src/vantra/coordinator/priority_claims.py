@@ -3,6 +3,7 @@
 from vantra.coordinator.tasks import Observable
 from vantra.fleet.topology import Topology
 from vantra.planning.sweeps.reservations import LockRequest
+from vantra.protocol.rounds import DIAGNOSIS_PRIORITY_OFFSET
 from vantra.store.interface import Store
 from vantra.store.mirror import Mirror
 from vantra.store.priority_claims import CLAIM_CODEC, CLAIM_PREFIX
@@ -13,6 +14,9 @@ class PriorityClaims(Observable[[]]):
         super().__init__()
         # By the id of the work, as text.
         self.mirror = Mirror(store, CLAIM_PREFIX, CLAIM_CODEC.decode, lambda *_: self._notify_listeners())
+
+    def count_investigations(self) -> int:
+        return sum(int(work_id) < DIAGNOSIS_PRIORITY_OFFSET for work_id in self.mirror.values)
 
     def list_resources(self, topology: Topology) -> frozenset[str]:
         """Return the resources on which a sweep may not plan."""

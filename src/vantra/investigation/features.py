@@ -7,7 +7,6 @@ from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
-from scipy.linalg import block_diag
 from scipy.special import softmax
 
 from vantra.experiment.lag import FloatArray, Lag
@@ -65,15 +64,21 @@ class FeatureGrid:
         weights = np.outer(shares, 0.5 ** np.array(LAG_DELAYS)).ravel()
         return lags, weights / weights.sum()
 
-    def build_filter(self, lag: Lag, reading_times: Sequence[FloatArray]) -> FloatArray:
-        """Return the matrix that turns samples on the grid into responses at each recording's times."""
-        blocks = []
-        for recording, grid, times in zip(self.recordings, self._times, reading_times, strict=True):
+    def apply_lag(
+        self, lag: Lag, samples: NDArray[np.float32], reading_times: Sequence[FloatArray]
+    ) -> NDArray[np.float32]:
+        """Return the responses, at each recording's times, to the columns of `samples` on the grid."""
+        responses, splits = [], np.cumsum([len(x) for x in self._times])[:-1]
+        for recording, grid, part, times in zip(
+            self.recordings, self._times, np.split(samples, splits), reading_times, strict=True
+        ):
             edges = grid - recording.trial_seconds / SAMPLES_PER_TRIAL / 2
             steps = lag.compute_step_responses(times, np.append(edges, math.inf))
             steps[0] = 1.0  # The first sample stands for all earlier ones.
-            blocks.append((steps[:-1] - steps[1:]).T)
-        return np.asarray(block_diag(*blocks))
+            weights = steps[:-1] - steps[1:]
+            weights[weights < 1e-9] = 0.0  # Subnormal products are slow.
+            responses.append(weights.T.astype(np.float32) @ part)
+        return np.concatenate(responses)
 
     def list_features(self) -> list[Feature]:
         is_nonlinear = sum(map(len, self.positions.values())) <= MAX_NONLINEAR_PARAMETER_COUNT

@@ -4,7 +4,7 @@ import itertools
 from typing import NamedTuple
 
 import numpy as np
-from scipy.linalg import null_space, solve_triangular
+from scipy.linalg import solve_triangular
 
 from vantra.experiment.lag import FloatArray
 
@@ -36,7 +36,7 @@ def build_whitener(elapsed_trials: FloatArray, model: int) -> Whitener:
     for time_constant, delay in itertools.product(time_constants, delays):
         decay = np.exp(-np.maximum(elapsed_trials - delay, 0.0) / time_constant)
         covariance += SETTLING_VARIANCE * np.outer(decay, decay)
-    contrasts = null_space(np.vander(elapsed_trials, 2).T)
+    contrasts = np.linalg.qr(np.vander(elapsed_trials, 2), "complete")[0][:, 2:]
     factor = np.linalg.cholesky(contrasts.T @ covariance @ contrasts)
     matrix = solve_triangular(factor, contrasts.T, lower=True)
     return Whitener(matrix, 2 * float(np.log(factor.diagonal()).sum()))

@@ -8,17 +8,24 @@ from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
-from scipy.special import logsumexp
+from scipy.special import logsumexp, softmax
 
 from vantra.detection.confirmation import cfar
 from vantra.experiment.lag import FloatArray, Lag
 from vantra.fleet.model import Channel
-from vantra.investigation.noise import build_whitener, compute_log_bayes_factors, compute_spread_evidence
+from vantra.investigation.features import LAG_DELAYS
+from vantra.investigation.noise import (
+    NOISE_MODEL_COUNT,
+    build_whitener,
+    compute_log_bayes_factors,
+    compute_spread_evidence,
+)
 from vantra.investigation.ranking import MIN_READING_COUNT, Suspect
 from vantra.investigation.recordings import RecordedTrain, Recording, sample_log
 
 # Parameters follow a train if they share this fraction of its variance.
 MIN_RELAYED_FRACTION = 0.4
+SIZING_LAG_COUNT = 24
 MIN_E_VALUE = 0.1  # The part of an attempt's level that a round never stakes.
 # A hold begins up to a trial before its plan, and the fitted lag may be wrong. These are the shifts of its
 # entry and exit in trials, each with its prior probability.
@@ -52,6 +59,43 @@ class HoldDesign(NamedTuple):
         return self.start + first * self.slot_seconds, self.start + end * self.slot_seconds
 
 
+def _select_train_readings(
+    recording: Recording, train: RecordedTrain, channel: Channel
+) -> tuple[float, FloatArray, FloatArray]:
+    """Return when the readings start to settle, from the hold or an earlier train, and the readings."""
+    (times, values), designs = recording.get_series(channel), [x.design for x in recording.trains]
+    start = max([recording.start, *(x.end for x in designs if x.end <= train.design.start)])
+    end = min([math.inf, *(x.start for x in designs if x.start >= train.design.end)])
+    is_used = (start < times) & (times < end)
+    return start, times[is_used], values[is_used]
+
+
+def estimate_effect(recording: Recording, train: RecordedTrain, channel: Channel) -> tuple[float, float]:
+    """Return the mean steady-state effect of a detected train and its standard error, over all lags."""
+    (start, times, values), design = _select_train_readings(recording, train, channel), train.design
+    starts = design.start + design.cell_seconds * np.flatnonzero(train.schedule)
+    edges, longest = np.column_stack([starts, starts + design.cell_seconds]), 4 * design.cell_seconds
+    time_constants = [0.0, *np.geomspace(recording.trial_seconds / 4, longest, SIZING_LAG_COUNT)]
+    lags = (
+        Lag(x, y * recording.trial_seconds)
+        for x in time_constants
+        for y in np.arange(0, max(LAG_DELAYS) + 0.5, 0.5)
+    )
+    columns = np.array([_compute_hold_responses(times, edges, x).sum(axis=0) for x in lags]).T
+    effects, variances, log_weights = [], [], []
+    for model in range(NOISE_MODEL_COUNT):
+        matrix, log_determinant = build_whitener((times - start) / recording.trial_seconds, model)
+        whitened, residuals = matrix @ columns, matrix @ (values - np.median(values))
+        energies = (whitened**2).sum(axis=0) + 1e-12
+        effects.append(residuals @ whitened / energies)
+        sums = np.maximum(residuals @ residuals - effects[-1] ** 2 * energies, 1e-300)
+        variances.append(sums / (len(residuals) - 1) / energies)
+        log_weights.append(-(log_determinant + len(residuals) * np.log(sums)) / 2)
+    weights = softmax(log_weights)
+    effect = float((weights * effects).sum())
+    return effect, math.sqrt((weights * (variances + (np.array(effects) - effect) ** 2)).sum())
+
+
 def evaluate_train(
     recording: Recording,
     train: RecordedTrain,
@@ -61,15 +105,7 @@ def evaluate_train(
     train_count: int,
 ) -> cfar.EdgeResult | None:
     """Return the two edges of a train that is not void, or None if it has too few readings."""
-    times, values = recording.get_series(channel)
-    design, earlier_ends = (
-        train.design,
-        [x.design.end for x in recording.trains if x.design.end <= train.design.start],
-    )
-    later_starts = [x.design.start for x in recording.trains if x.design.start >= design.end]
-    start = max([recording.start, *earlier_ends])  # The response to an earlier train settles like the hold.
-    is_used = (start < times) & (times < min([math.inf, *later_starts]))
-    times, values = times[is_used], values[is_used]
+    design, (start, times, values) = train.design, _select_train_readings(recording, train, channel)
     if ((design.start < times) & (times < design.end)).sum() < design.cell_count / 2:
         return None
     matrix = build_whitener((times - start) / recording.trial_seconds, suspect.noise_model).matrix

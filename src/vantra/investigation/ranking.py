@@ -18,6 +18,7 @@ from vantra.investigation.regression import ChannelRegression, Term, sum_respons
 from vantra.protocol.investigations import ChannelSummary, Moment
 
 MIN_READING_COUNT = 8
+MAX_READING_COUNT = 600  # Beyond it, the oldest recordings are left out, which bounds time and memory.
 MAP_PRIOR_FACTOR = 10.0  # For a neighbor with a harmful coupling on the map.
 FAILED_PRIOR_FACTOR = 1e-3  # The next best explanation then takes over, unless it is far worse.
 MIN_SUSPECT_PROBABILITY = 0.5
@@ -83,11 +84,19 @@ def _compute_priors(case: Case, sender_ids: Sequence[str]) -> dict[str, float]:
     return {x: weight / total for x, weight in weights.items()}
 
 
+def _select_recordings(recordings: Sequence[Recording], channel: Channel) -> list[Recording]:
+    """The rounds of tests are left out first, because each shows only one neighbor."""
+    usable = [x for x in recordings if len(x.get_series(channel)[0]) >= MIN_READING_COUNT]
+    while len(usable) > 2 and sum(len(x.times) for x in usable) > MAX_READING_COUNT:
+        usable.remove(next((x for x in usable[:-1] if x.trains or len(x.planned_holds) == 1), usable[0]))
+    return usable
+
+
 def rank_neighbors(case: Case, recordings: Sequence[Recording]) -> Ranking:
-    """`recordings` are those without pushes. This is CPU-bound."""
+    """This is CPU-bound."""
     rankings, features_by_rounds = [], dict[tuple[int, ...], tuple[FeatureGrid, list[Feature]]]()
     for channel in case.channels:
-        usable = [x for x in recordings if len(x.get_series(channel)[0]) >= MIN_READING_COUNT]
+        usable = _select_recordings(recordings, channel)
         if usable and case.sender_ids_by_channel[channel.id]:
             if (key := tuple(x.round_id for x in usable)) not in features_by_rounds:
                 grid = FeatureGrid(usable, list(case.senders.values()))
@@ -121,7 +130,8 @@ class _ChannelRanker:
         priors = self._priors | ({ALL_NEIGHBORS: GROUP_PRIOR} if len(self._priors) >= MIN_GROUP_SIZE else {})
         regression = ChannelRegression(grid, self._series, channel.lag_seconds)
         self._fit = regression.fit_channel([x for x in features if x.senders[0] in priors], priors)
-        differences = np.abs(np.concatenate([np.diff(x) for x in self._fit.residuals]))
+        unpushed = [x for x, y in zip(self._fit.residuals, grid.recordings, strict=True) if not y.trains]
+        differences = np.abs(np.concatenate([np.diff(x) for x in unpushed or self._fit.residuals]))
         # The median of |x - y| is 0.954 standard deviations. A coarse sensor can have a median of 0.
         self._noise = float(np.median(differences) / 0.954 or differences.mean() / 1.128 or 1e-12)
 
@@ -241,7 +251,7 @@ class _ChannelRanker:
         intervals = []
         for recording in self._grid.recordings:
             holds = [recording.reported_holds[x] for x in self._priors if recording.has_held(x)]
-            is_majority = 2 * len(holds) > len(self._priors)
+            is_majority = 2 * len(holds) > len(self._priors) and not recording.trains
             intervals.append(
                 (max(x for x, _ in holds), min(x for _, x in holds)) if is_majority else (0.0, 0.0)
             )

@@ -1,6 +1,7 @@
 """What one round of an investigation has measured."""
 
 import math
+from bisect import bisect_left
 from collections.abc import Mapping
 
 import msgspec
@@ -10,7 +11,8 @@ from vantra.detection.readings import phases
 from vantra.detection.readings.counters import compute_rates
 from vantra.experiment.lag import FloatArray
 from vantra.experiment.trains import recover_schedule
-from vantra.fleet.model import Channel
+from vantra.fleet.model import Channel, Loop
+from vantra.fleet.positions import compute_position
 from vantra.protocol.records import LeaseState, Observation, TrialLog, VoidReason
 from vantra.protocol.rounds import TrainDesign
 
@@ -44,7 +46,7 @@ class Recording(msgspec.Struct, frozen=True):
     abort_reason: VoidReason | None
     planned_holds: dict[str, Interval]  # This and the next are of the neighbors.
     reported_holds: dict[str, Interval]
-    logs: dict[str, TrialLog]  # They include the receiver's.
+    logs: dict[str, TrialLog]  # They include the receiver's, and the completed pushes.
     trains: tuple[RecordedTrain, ...] = ()
 
     def get_series(self, channel: Channel) -> tuple[FloatArray, FloatArray]:
@@ -106,6 +108,11 @@ def build_recording(observation: Observation, context: phases.HoldContext) -> Re
         if error <= MAX_TIME_ERROR_TRIALS * trial_seconds
         and not any(x.start <= time <= x.end + margin for x in unplanned)
     ]
+    logs = _select_logs(context.trial_logs, observation.loop)
+    for push in completed.values():
+        logs[push.sender] = _add_pushes(
+            logs.get(push.sender), push, index.topology.loops[push.sender], observation
+        )
     return Recording(
         observation.round_id,
         trial_seconds,
@@ -116,9 +123,23 @@ def build_recording(observation: Observation, context: phases.HoldContext) -> Re
         observation.abort_reason,
         {x.loop: (x.start, x.end) for x in index.plan.holds if x.loop != observation.loop},
         dict(context.reported_holds),
-        _select_logs(context.trial_logs, observation.loop),
+        logs,
         tuple(trains),
     )
+
+
+def _add_pushes(
+    log: TrialLog | None, push: phases.CompletedPush, sender: Loop, observation: Observation
+) -> TrialLog:
+    """Return the sender's trials before the round, followed by its hold with its pulses."""
+    count = bisect_left(log.times, observation.start) if log else 0
+    positions = {}
+    for name, parameter in sender.parameters.items():
+        earlier = log.positions[name][:count] if log and name in log.positions else [math.nan] * count
+        pushed = (compute_position(parameter, x.get(name, parameter.neutral)) for x in push.applied_values)
+        positions[name] = [*earlier, 0.0, *(y for x in pushed for y in (x, 0.0))]
+    times = [*(log.times[:count] if log else ()), observation.start, *push.edges.ravel().tolist()]
+    return TrialLog(sender.id, observation.end, times, positions)
 
 
 def _have_all_held(context: phases.HoldContext, receiver: str, train: TrainDesign) -> bool:

@@ -6,7 +6,8 @@ The result only steers the search: a randomized test on fresh readings decides.
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -53,7 +54,7 @@ class ChannelFit(NamedTuple):
     coefficients: FloatArray
     weak_term: Term  # The best one that was not added.
     noise_model: int
-    last_scores: FloatArray  # Of each term in the last recording alone, in standard errors.
+    last_scores: FloatArray  # Of each term in the last recording without pushes, in standard errors.
     residuals: list[FloatArray]  # By recording. They keep the outliers, the shifts and the colored noise.
 
 
@@ -64,18 +65,18 @@ class _Dictionary:
         self,
         features: Sequence[Feature],
         odds: Mapping[Senders, float],
-        filters: Mapping[Lag, FloatArray],
-        lag_weights: FloatArray,
+        lag_weights: Mapping[Lag, float],
+        apply_lag: Callable[[Lag, NDArray[np.float32]], NDArray[np.float32]],
         disturbances: FloatArray,
     ) -> None:
-        self.features, self.lags = features, list(filters)
+        self.features, self.lags = features, list(lag_weights)
         counts = Counter(x.senders for x in features)
         self.groups: list[Senders] = [*counts, ()]
         indexes = {senders: index for index, senders in enumerate(self.groups)}
         samples = np.array([x.samples for x in features], np.float32).T
-        lagged = [x.astype(np.float32) @ samples for x in filters.values()] if features else []
+        lagged = [apply_lag(x, samples) for x in self.lags] if features else []
         self.columns = np.hstack([*lagged, disturbances.astype(np.float32)])
-        shares = np.outer(lag_weights, [odds[x.senders] / counts[x.senders] for x in features])
+        shares = np.outer(list(lag_weights.values()), [odds[x.senders] / counts[x.senders] for x in features])
         count = disturbances.shape[1]
         self.log_odds = np.log(np.append(shares, np.full(count, DISTURBANCE_ODDS / max(count, 1))))
         owners = np.tile(np.array([indexes[x.senders] for x in features], int), len(self.lags))
@@ -112,15 +113,16 @@ class ChannelRegression:
             [noise.build_whitener(x, model) for x in self._elapsed]
             for model in range(noise.NOISE_MODEL_COUNT)
         ]
-        lags, self._lag_weights = grid.list_lags(lag_seconds, series)
-        self._filters = {lag: grid.build_filter(lag, [times for times, _ in series]) for lag in lags}
+        lags, weights = grid.list_lags(lag_seconds, series)
+        self._lag_weights = dict(zip(lags, weights.tolist(), strict=True))
+        self._apply_lag = partial(grid.apply_lag, reading_times=[times for times, _ in series])
 
     def fit_channel(self, features: Sequence[Feature], priors: Mapping[str, float]) -> ChannelFit:
         """`priors` are by sender, and add up to at most 1."""
         steps = block_diag(*(np.tri(len(x))[:, 2:-1] for x in self._elapsed))
         disturbances = np.hstack([np.eye(len(self._values)), steps])
         odds: dict[Senders, float] = {(sender,): prior for sender, prior in priors.items()}
-        singles = _Dictionary(features, odds, self._filters, self._lag_weights, disturbances)
+        singles = _Dictionary(features, odds, self._lag_weights, self._apply_lag, disturbances)
         terms, weak_term, log_odds = self._select_terms(singles, [])
         lag = next((x.lag for x in terms if x.senders), weak_term.lag)
         if terms and (first := self._find_refined_term(singles, lag, priors)):
@@ -160,9 +162,8 @@ class ChannelRegression:
             x.senders: JOINT_ODDS ** (len(x.senders) - 1) * math.prod(map(priors.__getitem__, x.senders))
             for x in features
         }
-        filters = {x: self._filters[x] for x in (singles.lags[0], lag)}
-        weights = self._lag_weights[[singles.lags.index(x) for x in filters]] / 2  # Of either side.
-        refined = _Dictionary(features, odds, filters, weights, np.empty((len(self._values), 0)))
+        weights = {x: self._lag_weights[x] / 2 for x in (singles.lags[0], lag)}  # Of either side.
+        refined = _Dictionary(features, odds, weights, self._apply_lag, np.empty((len(self._values), 0)))
         return term if (term := self._find_term(refined, [])).is_significant else None
 
     def _find_term(self, dictionary: _Dictionary, terms: Sequence[Term]) -> Term:
@@ -240,7 +241,9 @@ class ChannelRegression:
         columns = np.column_stack([*(x.column for x in terms), self._values])
         whitened = self._whiten_columns(model, columns)
         coefficients = np.asarray(np.linalg.lstsq(whitened[:, :-1], whitened[:, -1])[0], float)
-        last = whitened[-len(self._whiteners[model][-1].matrix) :]
+        parts = np.split(whitened, np.cumsum([len(x.matrix) for x in self._whiteners[model]])[:-1])
+        unpushed = [x for x, y in zip(parts, self._grid.recordings, strict=True) if not y.trains]
+        last = (unpushed or parts)[-1]
         last_coefficients = np.linalg.lstsq(last[:, :-1], last[:, -1])[0]
         error = np.std(last[:, -1] - last[:, :-1] @ last_coefficients) + 1e-300
         scores = np.sign(coefficients) * last_coefficients * np.linalg.norm(last[:, :-1], axis=0) / error

@@ -34,13 +34,17 @@ def list_candidates(case: Case, state: SearchState, ranking: Ranking) -> tuple[C
     suspects |= {
         x: replace(y, partners=tuple(z for z in y.partners if z in confirmed)) for x, y in confirmed.items()
     }
+    effects = {y: x.effect for x in list_findings(case, state, 0) for y in x.senders}
     units, held_ids, candidates = {x.id: x.unit for x in case.channels}, set(state.held_loops), []
     for sender, probability in ranking.probabilities.items():
         status = CandidateStatus.OBSERVED if sender in held_ids else CandidateStatus.UNOBSERVED
         if state.list_attempts(sender, "confirmed"):
             status, probability = CandidateStatus.CONFIRMED, 1.0
         elif state.list_attempts(sender, "failed") and not state.list_attempts(sender, "open"):
-            status, probability = CandidateStatus.NOT_CONFIRMED, probability * (sender in suspects)
+            status, probability = (
+                CandidateStatus.NOT_CONFIRMED,
+                probability * (sender in suspects) / 2 ** len(state.list_attempts(sender, "failed")),
+            )
         elif sender in suspects:
             status = CandidateStatus.SUSPECT
         is_on_map = sender in case.map_effects
@@ -49,7 +53,7 @@ def list_candidates(case: Case, state: SearchState, ranking: Ranking) -> tuple[C
                 compute_values(case.senders[sender], suspect.positions),
                 units.get(suspect.channel, ""),
             )
-            effect = None if suspect.is_requested else suspect.effect
+            effect = effects.get(sender, None if suspect.is_requested else suspect.effect)
             candidate = Candidate(
                 sender,
                 status,
@@ -87,10 +91,9 @@ def list_findings(case: Case, state: SearchState, investigation_id: int) -> tupl
 
 def _build_finding(case: Case, attempts: list[Attempt], investigation_id: int) -> Finding:
     last, senders = attempts[-1], tuple(sorted(x.suspect.sender for x in attempts))
-    channel, effect = case.get_channel(last.suspect.channel), last.suspect.effect
+    channel = case.get_channel(last.suspect.channel)
     # A train shows a joint effect only while the partner is high too.
-    if last.train and not last.suspect.partners:
-        effect = (last.train.rise - last.train.fall) / 2
+    effect, effect_error = last.size if last.size and len(attempts) == 1 else (last.suspect.effect, None)
     resources = set(case.receiver.get_channel_resources(channel) if channel else case.receiver.resources)
     return Finding(
         investigation_id,
@@ -111,6 +114,7 @@ def _build_finding(case: Case, attempts: list[Attempt], investigation_id: int) -
         tuple(x.train for x in attempts if x.train),
         tuple(sorted({y for x in attempts for y in x.unheld_loops} - set(senders))),
         any(resources.isdisjoint(case.senders[x].resources) for x in senders),
+        effect_error,
     )
 
 
@@ -177,4 +181,4 @@ def describe_outcome(case: Case, state: SearchState, ranking: Ranking, outcome: 
     measured = {x.channel for x in ranking.channels}
     if channels := [x.id for x in case.channels if case.sender_ids_by_channel[x.id] and x.id not in measured]:
         return f"No cause was found, but these channels had too few readings: {join_names(channels)}."
-    return f"No cause was found, but only {state.search_count} search round gave readings."
+    return "No cause was found, but no long search was completed."

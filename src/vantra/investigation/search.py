@@ -22,7 +22,13 @@ from vantra.experiment.lag import Lag
 from vantra.fleet.model import Loop
 from vantra.fleet.positions import compute_value
 from vantra.investigation.cases import Case
-from vantra.investigation.randomized_tests import HoldDesign, evaluate_hold, evaluate_train, list_relays
+from vantra.investigation.randomized_tests import (
+    HoldDesign,
+    estimate_effect,
+    evaluate_hold,
+    evaluate_train,
+    list_relays,
+)
 from vantra.investigation.ranking import (
     MIN_READING_COUNT,
     Ranking,
@@ -34,10 +40,10 @@ from vantra.investigation.recordings import Recording, sample_log
 from vantra.protocol.investigations import Method, Outcome, TrainEvidence
 from vantra.protocol.records import VoidReason
 
-MIN_SEARCH_COUNT = 2  # Before "no cause". The second is as long as the cap allows.
 MAX_SEARCH_COUNT = 5
 MAX_ROUND_COUNT = 12
 MAX_VOID_ROUND_COUNT = 3  # Consecutive rounds without readings.
+MAX_VOID_TRAIN_COUNT = 3  # Of one sender. A test by holds depends on fewer loops, and on no lease.
 MAX_SUSPECT_COUNT = 3
 MAX_FAILURE_COUNT = 3  # Of the attempts of one sender.
 MAX_ATTEMPT_ROUND_COUNT = 4
@@ -59,6 +65,7 @@ class Attempt(msgspec.Struct, frozen=True):
     receiver_values: dict[str, float] = {}
     unheld_loops: tuple[str, ...] = ()
     decided_at: float = 0.0
+    size: tuple[float, float] | None = None  # The train's mean effect, and its standard error.
 
 
 class PlannedRound(msgspec.Struct, frozen=True):
@@ -66,6 +73,7 @@ class PlannedRound(msgspec.Struct, frozen=True):
     attempt_indexes: tuple[int, ...] = ()  # Empty for a search.
     hold_design: HoldDesign | None = None
     unheld_loops: tuple[str, ...] = ()  # In a round of trains, the neighbors that may relay them.
+    is_long_search: bool = False
 
 
 class SearchState(msgspec.Struct, frozen=True):
@@ -73,6 +81,7 @@ class SearchState(msgspec.Struct, frozen=True):
     planned_round: PlannedRound | None = None
     round_count: int = 0
     search_count: int = 0
+    has_long_search: bool = False
     void_round_count: int = 0
     last_void_reason: VoidReason | None = None
     held_loops: tuple[str, ...] = ()  # In a search.
@@ -109,7 +118,13 @@ def select_step(
     suspects = list_suspects(state, ranking)
     if any(tests := _list_tests(case, state, [*suspects, *_list_requested_suspects(case, state, ranking)])):
         return tests
-    is_awaited = any(_is_open(state, x) for x in suspects)
+    return select_search(state, ranking, holdable_ids, any(_is_open(state, x) for x in suspects))
+
+
+def select_search(
+    state: SearchState, ranking: Ranking, holdable_ids: Collection[str], is_awaited: bool = False
+) -> Search | None:
+    """Return the next search, if one is of use. `is_awaited` says that a suspect's next attempt needs one."""
     unheld = [
         x
         for x in ranking.probabilities
@@ -119,7 +134,7 @@ def select_step(
     has_cause = any(x.status == "confirmed" for x in state.attempts)
     # Two searches may have too few events of a joint harm to identify its senders.
     has_spikes = any(x.spike_count > 1 for x in ranking.channels)
-    is_needed = is_awaited or is_unexplained or has_spikes or state.search_count < MIN_SEARCH_COUNT
+    is_needed = is_awaited or is_unexplained or has_spikes or not state.has_long_search
     if has_cause or not (unheld or (is_needed and state.search_count < MAX_SEARCH_COUNT)):
         return None
     if ranking.is_ambiguous and state.search_count == 1:
@@ -152,11 +167,7 @@ def select_outcome(case: Case, state: SearchState, ranking: Ranking) -> Outcome:
     has_all_channels = len(ranking.channels) == sum(
         bool(case.sender_ids_by_channel[x.id]) for x in case.channels
     )
-    is_complete = (
-        has_all_channels
-        and state.search_count >= MIN_SEARCH_COUNT
-        and set(state.held_loops) >= case.senders.keys()
-    )
+    is_complete = has_all_channels and state.has_long_search and set(state.held_loops) >= case.senders.keys()
     return Outcome.NO_CAUSE if is_complete else Outcome.INCOMPLETE
 
 
@@ -206,7 +217,11 @@ def _list_tests(case: Case, state: SearchState, suspects: Sequence[Suspect]) -> 
             x.method == "push" and x.suspect.partners == suspect.partners for x in failures
         )
         may_push = suspect.positions and not (state.has_guardrail_violation or suspect.may_violate_guardrail)
-        if may_push and "hold" not in current and not has_failed_train:
+        is_unreliable = (
+            sum(x.method == "push" for x in state.list_attempts(suspect.sender, "void"))
+            >= MAX_VOID_TRAIN_COUNT
+        )
+        if may_push and "hold" not in current and not (has_failed_train or is_unreliable):
             tests.trains.append(
                 current.get("push") or _create_attempt(case, state, suspect, "push", tests.trains)
             )
@@ -233,6 +248,7 @@ def start_round(
     attempts: Sequence[Attempt],
     hold_design: HoldDesign | None,
     unheld_loops: Sequence[str],
+    is_long_search: bool = False,
 ) -> SearchState:
     """`attempts` are a prefix of one list of `Tests`, or empty for a search."""
     senders = {x.suspect.sender for x in attempts}
@@ -244,7 +260,9 @@ def start_round(
         for x in state.attempts
     ]
     combined = (*earlier, *(x for x in attempts if x not in earlier))
-    planned = PlannedRound(round_id, tuple(map(combined.index, attempts)), hold_design, tuple(unheld_loops))
+    planned = PlannedRound(
+        round_id, tuple(map(combined.index, attempts)), hold_design, tuple(unheld_loops), is_long_search
+    )
     return replace(state, attempts=combined, planned_round=planned)
 
 
@@ -274,7 +292,10 @@ def apply_round(case: Case, state: SearchState, recording: Recording | None) -> 
     if planned.attempt_indexes:
         return state
     return replace(
-        state, search_count=state.search_count + 1, held_loops=tuple(sorted(held.union(state.held_loops)))
+        state,
+        search_count=state.search_count + 1,
+        has_long_search=state.has_long_search or (planned.is_long_search and not recording.abort_reason),
+        held_loops=tuple(sorted(held.union(state.held_loops))),
     )
 
 
@@ -306,7 +327,13 @@ def _apply_test(case: Case, attempt: Attempt, planned: PlannedRound, recording: 
         is_confirmed = edges.is_detection and not list_relays(recording, train, planned.unheld_loops)
         evidence = TrainEvidence(suspect.sender, train.token, edges.rise, edges.fall, edges.threshold)
         unheld_loops = tuple(sorted({*attempt.unheld_loops, *planned.unheld_loops}))
-        attempt = replace(attempt, level=edges.next_level, train=evidence, unheld_loops=unheld_loops)
+        size = estimate_effect(recording, train, channel) if is_confirmed else None
+        min_harm = channel.min_effect_absolute or case.settings.min_effect * suspect.noise
+        if size and not suspect.is_requested and abs(size[0]) < suspect.active_fraction * min_harm / 2:
+            return replace(attempt, status="failed")  # It is real, but far too small to be the cause.
+        attempt = replace(
+            attempt, level=edges.next_level, train=evidence, unheld_loops=unheld_loops, size=size
+        )
     if is_confirmed:
         values = _find_held_values(case.receiver, recording)
         return replace(attempt, status="confirmed", receiver_values=values, decided_at=recording.end)

@@ -88,6 +88,7 @@ class Finding(msgspec.Struct, frozen=True):
     # The effect is direct or through one of these. For the method "hold", that is any other neighbor.
     unheld_loops: tuple[str, ...] = ()
     is_undeclared: bool = False  # A sender shares no declared resource with the channel.
+    effect_error: float | None = None  # The standard error, if one sender's train has measured `effect`.
 
 
 class ChannelSummary(msgspec.Struct, frozen=True):

@@ -168,6 +168,11 @@ def list_chunked_deletes(key: str) -> list[Delete]:
     return [Delete(key), Delete(_get_chunk_prefix(key), is_prefix=True)]
 
 
+def list_chunked_prefix_deletes(prefix: str) -> list[Delete]:
+    """Like `list_chunked_deletes`, for every key with `prefix`."""
+    return [Delete(x, is_prefix=True) for x in (prefix, _get_chunk_prefix(prefix).removesuffix("/"))]
+
+
 def find_chunk_owner(key: str) -> str | None:
     """Return the key of the manifest if `key` is that of a chunk."""
     return unquote(key.split("/")[1]) if key.startswith(CHUNK_PREFIX) else None

@@ -11,7 +11,13 @@ import msgspec
 from vantra.investigation.recordings import Recording
 from vantra.investigation.search import SearchState
 from vantra.protocol.investigations import Investigation, ReceiverFindings
-from vantra.store.chunks import list_chunked_deletes, load_chunked, resolve_chunked, save_chunked
+from vantra.store.chunks import (
+    list_chunked_deletes,
+    list_chunked_prefix_deletes,
+    load_chunked,
+    resolve_chunked,
+    save_chunked,
+)
 from vantra.store.codec import Codec, SkipCorruptRecord
 from vantra.store.interface import Compare, Delete, Put, Store
 from vantra.store.mirror import decode_optional, load_prefix, load_readable
@@ -23,6 +29,7 @@ RETAINED_COUNT = 200
 
 _COUNTER_KEY = "investigation/counter"
 _RECORD_PREFIX = "investigation/record/"
+_RECORDING_PREFIX = "investigation/recording/"
 
 
 class InvestigationRecord(msgspec.Struct, frozen=True):
@@ -47,7 +54,7 @@ def _get_record_key(investigation_id: int) -> str:
 
 
 def _get_recording_key(investigation_id: int, round_id: int) -> str:
-    return f"investigation/recording/{investigation_id}/{round_id}"
+    return f"{_RECORDING_PREFIX}{investigation_id}/{round_id}"
 
 
 class InvestigationRepository:
@@ -136,14 +143,7 @@ def build_findings_write(findings: ReceiverFindings) -> Put | Delete:
     return Delete(key) if is_empty else Put(key, _FINDINGS_CODEC.encode(findings))
 
 
-def list_closing_deletes(investigation_id: int, round_ids: Sequence[int]) -> list[Delete]:
+def list_closing_deletes(investigation_id: int) -> list[Delete]:
     """Return the operations that end an investigation, and leave only its record."""
-    return [
-        Delete(f"{ACTIVE_PREFIX}{investigation_id}"),
-        Delete(get_claim_key(investigation_id)),
-        *(
-            x
-            for round_id in round_ids
-            for x in list_chunked_deletes(_get_recording_key(investigation_id, round_id))
-        ),
-    ]
+    keys = f"{ACTIVE_PREFIX}{investigation_id}", get_claim_key(investigation_id)
+    return [*map(Delete, keys), *list_chunked_prefix_deletes(f"{_RECORDING_PREFIX}{investigation_id}/")]

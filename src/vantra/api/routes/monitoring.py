@@ -34,6 +34,7 @@ class Status(SweepStatus, frozen=True, kw_only=True):
     online_loop_count: int
     quarantine_count: int
     stop_count: int
+    investigation_count: int  # Of those that are running.
     misbehaving_loops: dict[str, str]  # By loop id: what its agent has recently done wrong.
     is_store_full: bool  # No experiment starts, and no result is saved.
     is_restore_unconfirmed: bool  # No experiment starts.
@@ -63,6 +64,7 @@ async def get_status(context: RequestContext) -> Status:
         online_loop_count=coordinator.presence.online_count,
         quarantine_count=len(coordinator.quarantines.list_alerts()),
         stop_count=len(coordinator.stops.list_stops()),
+        investigation_count=coordinator.priority_claims.count_investigations(),
         misbehaving_loops=dict(itertools.islice(faults.items(), MAX_LISTED_FAULTS)),
         is_store_full=coordinator.election.is_store_full,
         is_restore_unconfirmed=coordinator.quarantines.is_restore_unconfirmed,

@@ -106,9 +106,7 @@ class InvestigationRunner:
         loaded = await self._repository.load_record(self._id)
         if loaded is None or loaded[0].investigation.state.is_finished:
             await self._rounds.cancel_rounds()
-            require_commit(
-                await self._cluster.store.commit([self._fence], list_closing_deletes(self._id, ()))
-            )
+            require_commit(await self._cluster.store.commit([self._fence], list_closing_deletes(self._id)))
             return False
         self._record, self._guard = loaded
         if planned_state := self._record.planned_state:
@@ -137,7 +135,9 @@ class InvestigationRunner:
         record = self._record
         if not self._ranking or self._ranking[0] != (case, record.round_ids):
             recordings = [await self._repository.load_recording(self._id, x) for x in record.round_ids]
-            usable: list[Recording] = [x for x in recordings if x and not x.trains]
+            usable: list[Recording] = [
+                x for x in recordings if x and not any(y.void_reason for y in x.trains)
+            ]
             self._ranking = (
                 (case, record.round_ids),
                 await self._cluster.run_blocking(rank_neighbors, case, usable),
@@ -182,7 +182,10 @@ class InvestigationRunner:
         if not (step := search.select_step(case, state, ranking, planner.list_holdable_loops())):
             await self._conclude_search(case, ranking)
             return None
-        if not (planned := planner.plan_round(step)):
+        planned = planner.plan_round(step)
+        if not planned and (fallback := search.select_search(state, ranking, planner.list_holdable_loops())):
+            planned = planner.plan_round(fallback)
+        if not planned:
             blocked_ids = (
                 [case.receiver.id, *(x.suspect.sender for x in (*step.trains, *step.holds))]
                 if isinstance(step, search.Tests)
@@ -198,7 +201,12 @@ class InvestigationRunner:
     async def _save_round(self, fleet: FleetVersion, case: Case, planned: InvestigationRound) -> None:
         plan = planned.assign_round_id(await self._rounds.allocate_round_id())
         state = search.start_round(
-            self._record.state, plan.id, planned.attempts, planned.hold_design, planned.unheld_loops
+            self._record.state,
+            plan.id,
+            planned.attempts,
+            planned.hold_design,
+            planned.unheld_loops,
+            planned.is_long_search,
         )
         investigation = replace(
             self._record.investigation,
@@ -243,7 +251,7 @@ class InvestigationRunner:
             reason = f"{loop_id} cannot take part ({condition.reason}). {remedy}"
         is_lasting = bool(conditions) and conditions[0][1].reason in _LASTING_REASONS
         since = self._record.waiting_since or now
-        if is_lasting or now - since >= WAIT_TIMEOUT_SECONDS:
+        if is_lasting or self._record.investigation.findings or now - since >= WAIT_TIMEOUT_SECONDS:
             await self._conclude_search(case, ranking, reason)
             return None
         await self._save_record(replace(self._record, waiting_since=since))
@@ -272,7 +280,7 @@ class InvestigationRunner:
             next_update_at=None,
             unobserved_loops=unobserved_loops,
         )
-        writes: list[Put | Delete] = [*list_closing_deletes(self._id, record.round_ids)]
+        writes: list[Put | Delete] = [*list_closing_deletes(self._id)]
         if outcome not in (None, Outcome.INCOMPLETE):
             writes.append(await self._build_findings_write(investigation))
         await self._save_record(InvestigationRecord(investigation), writes)

@@ -34,6 +34,7 @@ SETTLING_TIME_CONSTANTS = 3
 CLOSING_TRIALS = 4
 SHORT_SEARCH_TRIALS = 52  # With 15 s trials, its ranking takes under 15 minutes.
 MAX_ROUND_TRIALS = 116
+MAX_ROUND_TIME_CONSTANTS = 32  # For a slow channel, if that is longer.
 MIN_ROUND_TRIALS = 20
 MIN_HOLD_TRIALS = 4
 MIN_TRAIN_CELL_TRIALS = 2
@@ -44,6 +45,7 @@ TARGET_DEFLECTION = 12.0  # Of a train, in standard errors, as far as the caps a
 # Of the holds that a test can draw, about one in this many is distinguishable from its neighbors.
 HOLD_RESOLUTION = 10
 MAX_SLACK_FRACTION = 0.1  # Of a hold cap.
+CLOCK_SLACK_FRACTION = 0.002  # An agent keeps this part of its cap for the rate error of its clock.
 
 
 class InvestigationRound(NamedTuple):
@@ -51,6 +53,7 @@ class InvestigationRound(NamedTuple):
     attempts: Sequence[Attempt] = ()
     hold_design: HoldDesign | None = None
     unheld_loops: Sequence[str] = ()
+    is_long_search: bool = False
 
     def assign_round_id(self, round_id: int) -> RoundPlan:
         experiments = tuple(
@@ -71,7 +74,7 @@ class InvestigationPlanner:
         self._rng = np.random.default_rng(request.seed)
         self._loops = {case.receiver.id: case.receiver, **case.senders}
         self._trial_seconds = case.receiver.get_trial_seconds(case.settings)
-        self._lag_seconds = max(x.lag_seconds for x in case.channels)
+        self._lags = {x.id: x.lag_seconds for x in case.channels}
         self._max_neighbor_count = len(case.senders) if request.held_limit is None else request.held_limit - 1
         self._caps = {x: self._compute_cap_seconds(x) for x in self._loops}
 
@@ -106,19 +109,19 @@ class InvestigationPlanner:
             or constraint.available_at > request.earliest_start + settings.min_rest_seconds + margin
         ):
             return -math.inf
-        cap -= min(request.hold_slack_seconds, MAX_SLACK_FRACTION * cap)
+        cap -= min(request.hold_slack_seconds, MAX_SLACK_FRACTION * cap) + CLOCK_SLACK_FRACTION * cap
         return min(cap, constraint.remaining_hold_seconds) - margin
 
-    def _find_start(self, loop_ids: Collection[str]) -> tuple[float, float]:
+    def _find_ready_time(self, loop_id: str) -> float:
+        rest_end = max(self._get_constraint(loop_id).available_at, self._request.earliest_start)
+        return rest_end + self._compute_margin_seconds(loop_id)
+
+    def _find_start(self, loop_ids: Collection[str], lag_seconds: float) -> tuple[float, float]:
         """Return when the receiver and `loop_ids` can hold, and for how long the receiver can from then."""
         request, receiver = self._request, self._case.receiver.id
-        start = max(
-            max(self._get_constraint(x).available_at, request.earliest_start)
-            + self._compute_margin_seconds(x)
-            for x in (receiver, *loop_ids)
-        )
+        start = max(map(self._find_ready_time, (receiver, *loop_ids)))
         end = request.latest_end - max(map(self._compute_margin_seconds, (receiver, *loop_ids)))
-        max_seconds = MAX_ROUND_TRIALS * max(self._trial_seconds, self._lag_seconds)
+        max_seconds = max(MAX_ROUND_TRIALS * self._trial_seconds, MAX_ROUND_TIME_CONSTANTS * lag_seconds)
         return math.ceil(start), min(self._caps[receiver], end - math.ceil(start), max_seconds)
 
     def _compute_settling_seconds(self, lag_seconds: float) -> float:
@@ -128,30 +131,42 @@ class InvestigationPlanner:
     def _plan_search(self, search: Search) -> InvestigationRound | None:
         holdable_ids, trial_seconds = set(self.list_holdable_loops()), self._trial_seconds
         sender_ids = [x for x in search.sender_ids if x in holdable_ids][: max(self._max_neighbor_count, 0)]
-        start, max_seconds = self._find_start(sender_ids)
+        # A short search waits neither for a slow channel, nor for a few loops with long ramps or dwell times.
+        lag_seconds = (max if search.is_long else min)(self._lags.values())
+        by_margin = sorted(sender_ids, key=self._compute_margin_seconds)
+        max_margin = 2 * self._compute_margin_seconds(by_margin[len(by_margin) // 2]) if by_margin else 0.0
+        awaited_ids = [
+            x for x in sender_ids if search.is_long or self._compute_margin_seconds(x) <= max_margin
+        ]
+        start, max_seconds = self._find_start(awaited_ids, lag_seconds)
         if max_seconds < MIN_ROUND_TRIALS * trial_seconds or self._max_neighbor_count < 0:
             return None
-        settling_seconds = min(self._compute_settling_seconds(self._lag_seconds), max_seconds / 4)
+        settling_seconds = min(self._compute_settling_seconds(lag_seconds), max_seconds / 4)
         if search.is_long:
             seconds, codes = max_seconds, list_nested_codes(len(sender_ids))
         else:
-            seconds = min(SHORT_SEARCH_TRIALS * max(trial_seconds, self._lag_seconds / 2), max_seconds)
+            seconds = min(SHORT_SEARCH_TRIALS * max(trial_seconds, lag_seconds / 2), max_seconds)
             codes = list_staggered_codes(len(sender_ids))
         span = seconds - settling_seconds - min(CLOSING_TRIALS * trial_seconds, seconds / 8)
         intervals = start + settling_seconds + span * self._rng.permutation(codes)
         holds = []
         for sender, (first, last) in zip(sender_ids, itertools.cycle(intervals.tolist())):
             excess_seconds = max(last - first - self._caps[sender], 0.0)
-            holds.append(Hold(sender, first + excess_seconds / 2, last - excess_seconds / 2))
-        return InvestigationRound(self._build_plan(start, start + seconds, holds, ()))
+            hold = Hold(sender, first + excess_seconds / 2, last - excess_seconds / 2)
+            latest_end = self._request.latest_end - self._compute_margin_seconds(sender)
+            holds += [hold] * (self._find_ready_time(sender) <= hold.start and hold.end <= latest_end)
+        return InvestigationRound(
+            self._build_plan(start, start + seconds, holds, ()), is_long_search=search.is_long
+        )
 
     def _plan_hold_test(self, attempt: Attempt) -> InvestigationRound | None:
         sender, trial_seconds = attempt.suspect.sender, self._trial_seconds
-        start, max_seconds = self._find_start([sender])
-        lag_seconds = max(attempt.suspect.lag.total_seconds, self._lag_seconds)
-        settling_seconds = min(self._compute_settling_seconds(self._lag_seconds), max_seconds / 4)
+        own_lag_seconds = self._lags[attempt.suspect.channel]
+        lag_seconds = max(attempt.suspect.lag.total_seconds, own_lag_seconds)
+        start, max_seconds = self._find_start([sender], lag_seconds)
+        settling_seconds = min(self._compute_settling_seconds(own_lag_seconds), max_seconds / 4)
         closing_seconds = min(CLOSING_TRIALS * trial_seconds + lag_seconds, max_seconds / 4)
-        slot_seconds = trial_seconds * math.ceil(self._lag_seconds / trial_seconds / 4 or 1)
+        slot_seconds = trial_seconds * math.ceil(own_lag_seconds / trial_seconds / 4 or 1)
         slot_count = min(
             math.ceil(math.sqrt(2 * HOLD_RESOLUTION / attempt.level) * (1 + lag_seconds / slot_seconds / 2))
             + MIN_ROUND_TRIALS,
@@ -174,7 +189,7 @@ class InvestigationPlanner:
         reaching_ids = {y for x in attempts for y in case.sender_ids_by_channel[x.suspect.channel]}
         unavailable = {x for x in reaching_ids if self._caps[x] == -math.inf or x in self._refusing_loops}
         held_ids = sorted(reaching_ids - unavailable - set(partners))
-        start, max_seconds = self._find_start(held_ids)
+        start, max_seconds = self._find_start(held_ids, self._lags[attempts[0].suspect.channel])
         max_seconds = min([max_seconds, *(self._caps[x] for x in held_ids)])
         experiments: list[Experiment] = []
         end = start
@@ -182,10 +197,8 @@ class InvestigationPlanner:
             suspect = attempt.suspect
             if suspect.partners != partners or suspect.sender not in held_ids:
                 break
-            sender, lag_seconds = (
-                case.senders[suspect.sender],
-                max(suspect.lag.total_seconds, self._lag_seconds),
-            )
+            sender = case.senders[suspect.sender]
+            lag_seconds = max(suspect.lag.total_seconds, self._lags[suspect.channel])
             transition_seconds = sender.compute_ramp_seconds() + sender.min_dwell_seconds
             unit_seconds = max(
                 self._trial_seconds, case.settings.trial_seconds, sender.get_trial_seconds(case.settings)

@@ -12,8 +12,10 @@ export const formatMeasuredValues = (values) =>
     .map(([name, value]) => `${name} = ${formatNumber(value)}`)
     .join(", ");
 
-export const formatEffect = ({ channel, moment, effect, unit }) =>
-  `${moment === "variance" ? `standard deviation of ${channel}` : channel} ${formatChange(effect, unit)}`;
+export function formatEffect({ channel, moment, effect, effect_error: error, unit }) {
+  const size = error ? `${formatChange(effect)} ± ${formatQuantity(error, unit)}` : formatChange(effect, unit);
+  return `${moment === "variance" ? `standard deviation of ${channel}` : channel} ${size}`;
+}
 
 const createLoopAt = (id, values = {}) => [
   createLoopLink(id),

@@ -181,6 +181,11 @@ function createSweepCard(status) {
           "danger",
           "No experiment starts until an operator confirms the restore with “vantra quarantine confirm-restore”.",
         ),
+      status.investigation_count > 0 &&
+        createNotice(
+          "info",
+          `Running: ${formatPlural(status.investigation_count, "investigation")}. They hold loops, and go ahead of a sweep.`,
+        ),
       sweep && createSweepNotices(status),
     ),
     waits.length > 0 && createNotice("info", `Open pairs are waiting: ${waits.join(", ")}.`),
