@@ -23,7 +23,7 @@ from vantra.fleet.topology import Topology
 from vantra.planning.rounds.planner import LoopConstraint, RoundPlanner, RoundRequest, compile_planner
 from vantra.planning.rounds.policies import LagTotals, update_policies
 from vantra.planning.sweeps import graph_cut
-from vantra.planning.sweeps.borders import restrict_constraints, restrict_demands
+from vantra.planning.sweeps.borders import is_mostly_blocked, restrict_constraints, restrict_demands
 from vantra.planning.sweeps.partitions import split_partitions
 from vantra.planning.sweeps.reservations import Reservations, build_reservation
 from vantra.protocol.records import AppliedPulse, Lease, LeaseState, Observation
@@ -116,7 +116,10 @@ class PartitionedSweep:
                 remaining_seconds=remaining_seconds,
                 seed=self._rng.getrandbits(63),
             )
-            plan = self._planners[partition_id].plan_round(request)
+            is_waiting = claim.missing_locks and is_mostly_blocked(
+                partition.topology, own_demands, free_loops
+            )
+            plan = None if is_waiting else self._planners[partition_id].plan_round(request)
         reservations.release_reservation(partition_id)
         if plan:
             reservation = build_reservation(topology, plan, None)

@@ -16,7 +16,7 @@ from vantra.coordinator.sweeps.component import Component
 from vantra.coordinator.tasks import RunBlocking
 from vantra.fleet.topology import Topology
 from vantra.planning.rounds.request import RoundRequest
-from vantra.planning.sweeps.borders import restrict_constraints, restrict_demands
+from vantra.planning.sweeps.borders import is_mostly_blocked, restrict_constraints, restrict_demands
 from vantra.planning.sweeps.reservations import (
     Claim,
     LockRequest,
@@ -24,6 +24,7 @@ from vantra.planning.sweeps.reservations import (
     Reservations,
     build_reservation,
 )
+from vantra.protocol.verdicts import ReceiverDemand
 from vantra.store.owners import BorderRequest
 
 
@@ -156,8 +157,16 @@ class ComponentClaim:
         self.held_quota = claim and claim.held_quota
         # No other component keeps this one from any request of its own receivers.
         self.is_complete = bool(claim and not (claim.missing_locks or claim.is_reduced))
+        self.lacks_locks = bool(claim and claim.missing_locks)
         # An uncut component lacks locks only until the rounds of an earlier fleet version have ended.
         self.is_usable = bool(claim and (component.partition.is_cut or not claim.missing_locks))
+
+    def is_mostly_blocked(self, demands: Mapping[str, ReceiverDemand]) -> bool:
+        """`demands` are those of the component's own receivers. This is CPU-bound."""
+        partition, claim = self._component.partition, self._claim
+        return bool(
+            claim and is_mostly_blocked(partition.topology, demands, partition.list_free_loops(claim))
+        )
 
     def restrict_request(self, request: RoundRequest) -> RoundRequest:
         """Return `request` without what the claim lacks. This is CPU-bound."""

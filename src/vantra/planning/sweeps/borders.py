@@ -11,12 +11,30 @@ from vantra.fleet.topology import Topology
 from vantra.planning.rounds.request import LoopConstraint
 from vantra.protocol.verdicts import ReceiverDemand
 
+# With more of its open pairs at a reserved border, a partition waits. See journal/border-costs.md.
+MAX_BLOCKED_FRACTION = 0.5
+
 _AWAITED = LoopConstraint(is_available=False, is_awaited=True)
 
 
 def list_requesting_receivers(demands: Mapping[str, ReceiverDemand]) -> list[str]:
     """The others wait for a time of day or for a lag policy, so they need no border."""
     return [receiver for receiver, demand in demands.items() if decode_payload(demand.payload).requests]
+
+
+def is_mostly_blocked(
+    topology: Topology, demands: Mapping[str, ReceiverDemand], free_loops: Set[str]
+) -> bool:
+    """Return whether the receivers of `demands` should wait for their borders, instead of a partial round.
+
+    The loops of such a round would hold again for the rest of their pairs, and it would delay the complete
+    round by its length. A free receiver that needs this time of day does not wait.
+    """
+    resources = _list_exposed_resources(topology, free_loops)
+    free = [x for name, x in demands.items() if resources.isdisjoint(topology.loops[name].resources)]
+    free_count, open_count = (sum(x.open_count for x in row) for row in (free, demands.values()))
+    is_blocked = open_count - free_count > MAX_BLOCKED_FRACTION * open_count
+    return is_blocked and not any(x.required_windows for x in free)
 
 
 def restrict_constraints(
@@ -36,7 +54,7 @@ def restrict_demands(
 
     A train needs every sender on its channel, since any could relay it (P6). Screening needs the noisy ones.
     """
-    resources = {r for loop in topology.loops.values() if loop.id not in free_loops for r in loop.resources}
+    resources = _list_exposed_resources(topology, free_loops)
     return {
         receiver: demand
         if resources.isdisjoint(topology.loops[receiver].resources)
@@ -44,6 +62,10 @@ def restrict_demands(
         for receiver, demand in demands.items()
         if receiver in free_loops
     }
+
+
+def _list_exposed_resources(topology: Topology, free_loops: Set[str]) -> set[str]:
+    return {r for loop in topology.loops.values() if loop.id not in free_loops for r in loop.resources}
 
 
 def _defer_requests(topology: Topology, demand: ReceiverDemand, free_loops: Set[str]) -> ReceiverDemand:
