@@ -19,7 +19,7 @@ from vantra.protocol.verdicts import HOUR_SECONDS
 NAN = math.nan
 
 
-@pytest.mark.parametrize("kind", [None, "counter"])
+@pytest.mark.parametrize("kind", [None, "counter", "level"])
 def test_effect_on_a_wrapping_counter_is_a_rate_and_its_uncoupled_sender_is_cleared(kind):
     for seed in range(2):
         verdicts = build_sweep(WrappingCounter(), seed, "abc", kind).run_rounds(40)
@@ -68,6 +68,22 @@ def test_jitter_of_the_readings_does_not_become_noise(is_sampled_on_its_own_cloc
     assert compute_rates(times, 1e4 * (ticks if is_sampled_on_its_own_clock else times))[1:].std() < 1e-3
 
 
+@pytest.mark.parametrize("period", [4, 10, 20, 30, 60])
+def test_source_that_is_published_on_its_own_clock_gives_its_true_rates(period):
+    times = 1003.0 + 15 * np.arange(100)
+    updates = times // period * period
+    rates = compute_rates(times, 50 * updates + 5 * (updates.clip(1500, 2100) - 1500))
+    is_pushed, is_neutral = (times > 1600) & (times < 2100), (times < 1500) | (times > 2200)
+    assert np.isfinite(rates).mean() > 0.9 * min(15 / period, 1)
+    assert np.nanmax(np.abs(rates[is_pushed] - 55)) < 0.01 > np.nanmax(np.abs(rates[is_neutral] - 50))
+
+
+def test_rare_events_show_no_period():
+    for seed in range(20):
+        counts = np.random.default_rng(seed).poisson(0.3, 60)
+        np.testing.assert_array_equal(compute_rates(np.arange(60.0), counts.cumsum() * 1.0)[1:], counts[1:])
+
+
 def test_unwrapped_counter_continues_at_its_usual_rate():
     values = np.array([70, 80, 90, 0, 10, 23, 33.0])
     assert unwrap_counter(np.arange(7.0), values).tolist() == [70, 80, 90, 100, 110, 123, 133]
@@ -77,6 +93,8 @@ def test_unwrapped_counter_continues_at_its_usual_rate():
     ("values", "is_counter"),
     [
         (np.arange(100.0) % 30, True),
+        (np.arange(100.0) % 3, True),
+        (np.random.default_rng(0).exponential(size=200), False),
         (np.arange(100.0) % 2, False),  # It switches on and off.
         (50 + np.arange(100.0) % 30, False),  # A sawtooth that does not return to 0.
         (np.arange(20.0), False),

@@ -104,7 +104,7 @@ class ChannelState:
     def is_level(self) -> bool:
         """Whether the channel's value integrates a push, as declared or as its own loop's pushes show."""
         kind, model = self.configuration.kind, self.model
-        return kind == "level" if kind else model.own_lag.is_integrating and not model.counter.is_counter
+        return (kind == "level" if kind else model.own_lag.is_integrating) and not model.counter.is_counter
 
     @property
     def quiet_scale(self) -> float:

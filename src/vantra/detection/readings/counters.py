@@ -7,8 +7,8 @@ the increase within `HORIZON_TRIALS`, which keeps every size in the channel's un
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
+from scipy.ndimage import uniform_filter1d
 
-from vantra.detection.arrays import compute_midpoint
 from vantra.experiment.lag import FloatArray
 
 # The increases without a decrease from which an undeclared channel is a counter. Noise and own pushes both
@@ -17,9 +17,16 @@ MIN_INCREASE_COUNT = 40
 # After a wrong recognition, this many more are needed, since each change discards the channel's readings.
 PENALTY_INCREASE_COUNT = 2000
 MAX_DECREASE_FRACTION = 0.02  # Of a recognized counter's changes in one hold, beyond the first decrease.
-MAX_RESET_FRACTION = 0.15  # Of the increases. A channel that returns to 0 more often switches on and off.
+# Of the increases. A channel that returns to 0 more often is noise or switches on and off, unless nine in ten
+# increases are over half of the usual one.
+MAX_RESET_FRACTION, MAX_REGULAR_RESET_FRACTION = 0.15, 0.6
 MAX_RESET_INCREASES = 2.0  # A reset leaves at most this multiple of the usual increase.
 MAX_INTERVAL_RATIO = 1.5  # To the usual interval. The mean rate over a gap would blur the edges within it.
+# The periods at which a source may be published, relative to the usual interval, and its phases.
+_PERIOD_RATIOS, _PHASES = np.arange(4, 121) / 30, (np.arange(24) + 0.5) / 24
+LOCAL_COUNT = 12  # Changes that give the local rate. Most of those patterns repeat within them.
+# A period is searched from this many updates and this scatter, and must leave at most this part of it.
+MIN_UPDATE_COUNT, MIN_ALIASING, MAX_RESIDUAL_FRACTION = 6, 0.03, 0.5
 
 
 class CounterEvidence(msgspec.Struct, array_like=True, frozen=True):
@@ -42,16 +49,45 @@ def update_counter_evidence(known: CounterEvidence, values: FloatArray) -> Count
     """Return the evidence after one hold with the finite `values`."""
     changes = np.diff(values)
     increases, decreased = changes[changes > 0], values[1:][changes < 0]
-    max_value = MAX_RESET_INCREASES * compute_midpoint(increases) if len(increases) else 0.0
-    reset_count = int((np.abs(decreased) <= max_value).sum())
-    decrease_count = len(decreased) - reset_count * (reset_count <= 1 + MAX_RESET_FRACTION * len(increases))
+    small, usual = np.quantile(increases, (0.1, 0.5)) if len(increases) else (0.0, 0.0)
+    reset_count = int((np.abs(decreased) <= MAX_RESET_INCREASES * usual).sum())
+    max_count = len(increases) * (MAX_REGULAR_RESET_FRACTION if 2 * small > usual else MAX_RESET_FRACTION)
+    decrease_count = len(decreased) - reset_count * (reset_count <= 1 + max_count)
     if known.is_counter:
         is_refuted = decrease_count > 1 + MAX_DECREASE_FRACTION * len(changes)
         return CounterEvidence(False, -PENALTY_INCREASE_COUNT) if is_refuted else known
-    if decrease_count or len(decreased) > MAX_RESET_FRACTION * len(increases):
+    if decrease_count or len(decreased) > max_count:
         return CounterEvidence(False, min(known.increase_count, 0))
     count = known.increase_count + len(increases)
     return CounterEvidence(count >= MIN_INCREASE_COUNT, count)
+
+
+def _find_counted_seconds(
+    times: FloatArray, changes: FloatArray, is_valid: NDArray[np.bool_], usual_interval: float
+) -> FloatArray:
+    """Return the time in which each change was counted; 0 if the source was not updated.
+
+    A source that is published on its own clock does not count during the jitter of a reading, and shows a
+    varying number of its periods in each. That pattern is fitted by the times, so it absorbs no push.
+    """
+    intervals = np.diff(times)
+    local_changes, local_seconds = (uniform_filter1d(x, LOCAL_COUNT) for x in (changes, intervals * is_valid))
+    local_rates = is_valid * local_changes / np.maximum(local_seconds, 1e-9)
+
+    def sum_residuals(seconds: FloatArray) -> FloatArray:
+        return np.asarray(np.abs(changes - seconds * local_rates).sum(axis=-1))
+
+    # Nine digits keep the rounding errors of the times from hiding a lattice.
+    seconds = np.full(len(changes), float(f"{usual_interval:.9g}"))
+    spreads = [np.abs(np.diff((changes / x)[is_valid])).sum() for x in (seconds, intervals)]
+    seconds = intervals if spreads[1] < 0.9 * spreads[0] else seconds
+    if np.count_nonzero(changes) < MIN_UPDATE_COUNT or sum_residuals(seconds) < MIN_ALIASING * changes.sum():
+        return seconds
+    periods = float(f"{usual_interval:.2g}") * _PERIOD_RATIOS[:, None, None]
+    candidates = periods * np.diff(np.floor((times - times[0]) / periods + _PHASES[:, None]))
+    candidates = candidates.reshape(-1, len(changes))
+    best = candidates[sum_residuals(candidates).argmin()]
+    return best if sum_residuals(best) < MAX_RESIDUAL_FRACTION * sum_residuals(seconds) else seconds
 
 
 def compute_rates(times: FloatArray, values: FloatArray) -> FloatArray:
@@ -60,11 +96,9 @@ def compute_rates(times: FloatArray, values: FloatArray) -> FloatArray:
     if len(changes):
         usual_interval = float(np.median(intervals))
         is_valid = mark_valid_changes(values) & (intervals < MAX_INTERVAL_RATIO * usual_interval)
-        # A source that is updated on its own clock does not count during the jitter of a reading. Nine digits
-        # keep the rounding errors of the times from hiding a lattice.
-        candidates = changes / float(f"{usual_interval:.9g}"), changes / intervals
-        spreads = [np.abs(np.diff(x[is_valid])).sum() for x in candidates]
-        rates[1:][is_valid] = candidates[int(spreads[1] < 0.9 * spreads[0])][is_valid]
+        seconds = _find_counted_seconds(times, changes * is_valid, is_valid, usual_interval)
+        is_valid &= seconds > 0
+        rates[1:][is_valid] = changes[is_valid] / seconds[is_valid]
     return rates
 
 

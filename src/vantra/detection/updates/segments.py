@@ -120,9 +120,11 @@ class SegmentBuilder:
     def _recognize_counter(self, channel: ChannelState, values: FloatArray) -> bool:
         """Return whether the channel is a counter. A new answer discards all that its readings have shown."""
         model, kind = channel.model, channel.configuration.kind
-        counter = (
-            CounterEvidence(kind == "counter") if kind else update_counter_evidence(model.counter, values)
-        )
+        counter = CounterEvidence(kind == "counter")
+        if kind is None or kind == "level":
+            # A declared level is measured as a counter only if it has resets, which a ramp cannot describe.
+            is_evidence = kind is None or model.counter.is_counter or (np.diff(values) < 0).any()
+            counter = update_counter_evidence(model.counter, values) if is_evidence else model.counter
         if counter.is_counter != model.counter.is_counter:
             channel.discard_segments()
             model.sensor = sensor.Sensor()
