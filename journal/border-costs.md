@@ -30,9 +30,9 @@ A partition whose interior was nearly finished kept planning the fragments that 
 
 ## Waiting instead of a partial round
 
-A partition now takes priority and waits, if receivers beside a reserved loop have over half of its open pairs.
+A partition now takes priority and waits, if receivers beside a reserved loop have over 80% of its open pairs.
 
-| held hours a loop; sweep hours | one planner | before | wait above 80% | **wait above 50%** |
+| held hours a loop; sweep hours | one planner | before | **wait above 80%** | wait above 50% |
 | --- | --- | --- | --- | --- |
 | Seed 1 | 3.00; 13.3 | 3.34; 18.6 | 3.23; 25.4 | 3.18; 17.9 |
 | Seed 2 | 2.77; 9.4 | 3.24; 17.2 | 3.05; 15.5 | 3.06; 15.8 |
@@ -41,9 +41,11 @@ A partition now takes priority and waits, if receivers beside a reserved loop ha
 | Mean | 2.81; 11.8 | 3.28; 17.3 | 3.05; 18.0 | 3.03; 15.9 |
 | Seed 5: 800 loops in four partitions, not used for the choice | | 3.23; 16.8 | | 2.87; 24.1 |
 
-The excess held time falls from 17% to 8%. The duration hardly improves. In the runs of 24 and 25 hours, 99.9% of the pairs were decided after 14 and 16 hours, and their last pairs were not traced.
+The excess held time falls from 17% to 9%, and the duration does not improve. A limit of 50% gains less than the noise on top of that. It was tried as the default,
+and made the three partitions of a small ring run almost only in turn.
+In the runs of 24 and 25 hours, 99.9% of the pairs were decided after 14 and 16 hours, and their last pairs were not traced.
 A free receiver that needs the current time of day prevents the wait, and so does a deadline within three rounds.
 Also deferring every request on a channel with a reserved sender gave 3.18, 2.87 and 2.95 on seeds 1, 2 and 5, which is no clear gain.
 
 **The duration has a floor.** Holding a border loop reserves its resources on both sides, so two neighbouring resources of different partitions work in turn.
-Deciding 90% of the pairs took 7.8 hours in place of 8.5, but 4.2 with one planner. Only rounds that share their holds across partitions would remove that.
+Deciding 90% of the pairs took 7.3 hours in place of 8.5, but 4.2 with one planner. Only rounds that share their holds across partitions would remove that.

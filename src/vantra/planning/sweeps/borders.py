@@ -12,7 +12,7 @@ from vantra.planning.rounds.request import LoopConstraint
 from vantra.protocol.verdicts import ReceiverDemand
 
 # With more of its open pairs at a reserved border, a partition waits. See journal/border-costs.md.
-MAX_BLOCKED_FRACTION = 0.5
+MAX_BLOCKED_FRACTION = 0.8
 
 _AWAITED = LoopConstraint(is_available=False, is_awaited=True)
 
