@@ -76,6 +76,8 @@ async def test_slow_store_grants_no_guarded_push(cluster):
     await cluster.connect_agent(1, "monitor")
     sender = await cluster.connect_agent(1, "a")
     slow_down_store(cluster)
+    # With an answer within 1.13 s, the leader is responsive and twice as fast, so the sessions end.
+    cluster.links[0].latency_range = (1.4, LEADER_LATENCIES[1])
     (experiment,) = await cluster.save_round("a", delay=15)
     await cluster.sleep_until(experiment.start - 5)
     sender.send_message(AcquireLease(experiment.id))

@@ -1,5 +1,6 @@
 """What a worker keeps of a round that concerns none of its agents."""
 
+import sys
 from collections.abc import Iterator
 
 import numpy as np
@@ -15,10 +16,11 @@ class RoundOutline:
         """`topology` is the fleet version for which `plan` was made."""
         self.id, self.start, self.end = plan.id, plan.start, plan.end
         self.priority_id = plan.priority_id
-        loops = [topology.loops[hold.loop] for hold in plan.holds]
-        self._held_ids = tuple(loop.id for loop in loops)
+        self._held_ids = tuple([sys.intern(hold.loop) for hold in plan.holds])
         self._hold_times = np.array([(hold.start, hold.end) for hold in plan.holds]).reshape(-1, 2)
-        loops += (topology.loops[experiment.sender] for experiment in plan.experiments)
+        loops = filter(
+            None, map(topology.loops.get, (*self._held_ids, *(x.sender for x in plan.experiments)))
+        )
         # Each loop with an assignment has one of these, in the fleet of the plan or in a later one.
         self.resources = frozenset(resource for loop in loops for resource in loop.resources)
 
