@@ -179,7 +179,13 @@ def test_only_a_guardrail_violation_in_another_slot_prevents_the_test(hold, reas
     assert result == (is_confirmed, True)
 
 
-def test_pass_costs_nothing_if_one_of_its_senders_leaves_the_hold(hold):
+@pytest.mark.parametrize(("offset", "is_spent"), [(-10.0, False), (10.0, True), (None, True)])
+@pytest.mark.parametrize("is_own_sender", [False, True])
+def test_early_exit_costs_nothing_only_if_it_precedes_the_push(hold, offset, is_spent, is_own_sender):
+    """Without an `offset` from the start of the pulse, the sender reports no hold."""
     other = next(x for x in hold.plan.experiments if x.slots and x.sender not in "abl")
-    reported = hold.context.reported_holds | {other.sender: (hold.observation.start, hold.design.end - 1)}
-    assert hold.analyze_failure(other, reported) == (False, False)
+    sender, reported = (hold.later if is_own_sender else other).sender, dict(hold.context.reported_holds)
+    start, _ = reported.pop(sender)
+    if offset is not None:
+        reported[sender] = start, hold.later.start + offset
+    assert hold.analyze_failure(other, reported) == (False, is_spent)

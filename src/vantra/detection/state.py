@@ -135,8 +135,7 @@ class _HoldAnalyzer:
         for experiment in self.aligned.untested:  # Relays can make any reason for that depend on the draw.
             self._charge_train(experiment.sender)
         for experiment_id in self.untested_slots:
-            if self.voids.get(experiment_id) is not VoidReason.REQUIRED_LOOP_NOT_HELD:
-                self._charge_train(self.context.round_index.experiments[experiment_id].sender)
+            self._charge_train(self.context.round_index.experiments[experiment_id].sender)
         for sender in (self.measured_senders | self.empty_senders) - waiting:
             pair = ledger.pairs[sender]
             pair.experiment_count += 1

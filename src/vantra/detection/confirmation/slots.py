@@ -1,7 +1,7 @@
 """Which suspects a slot of an interleaved pass can confirm, and what a slot without a test costs (P6).
 
 A lease spans only its own slot, so whether it completes can depend on the draw. Such a slot spends its level.
-Only a failure that would have prevented the test in every slot costs nothing.
+Only a failure that precedes the push, and that prevents the test in every slot, costs nothing.
 """
 
 from enum import Enum, auto
@@ -56,8 +56,11 @@ def classify_slot(
     senders = {lease.sender for lease in leases}.intersection(index.holds[observation.loop].required_loops)
     holds = [(observation.start, observation.end), *map(context.reported_holds.get, senders)]
     margin = MIN_PHASE_TRIALS * index.topology.settings.trial_seconds
-    if not all(x and x[0] <= design.start - margin and design.end + margin <= x[1] for x in holds):
+    if any(x and (x[0] > design.start - margin or x[1] < experiment.start - margin) for x in holds):
         return SlotStatus.VOID
+    # The push may have made a loop leave, which then only the last slots would escape.
+    if not all(x and design.end + margin <= x[1] for x in holds):
+        return SlotStatus.FORFEITED
     # A lease that is still open at the next slot would change what happens there.
     next_start = experiment.start + design.slot_seconds
     is_released = any(
