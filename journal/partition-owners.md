@@ -49,7 +49,7 @@ Eight partitions had a thread each. A process now plans in two threads, and the 
 | The ledger of other owners' rounds | Each save logs its id under the counter's compare. An owner reads the entries of the ids that it lacks. | The feed alone misses a round that is saved and finished during a lag, and with it a false-alarm charge. |
 | False alarms | One pool. All charges are serialized by the counter, and the leader publishes the credit, which only grows while the loops stay. | Quotas strand budget, and overdraw it when a loop moves or a round grants to a neighbour's receiver. |
 | Pending restrictions | Each save reads them from the fleet's queue. | They were in the leader's memory. |
-| A save against frequent changes | A retry first rewrites the counter, which fails the running activation and delays the next. | A key for each partition that activations touch. |
+| A save against frequent changes | If only the fleet has changed, a retry first rewrites the counter. That fails the running activation, which then waits for as long as it took. | A key for each partition that activations touch. |
 | The end of a sweep | One more generation of records, in which no round is saved | The leader would need the partitions to apply the last lag policies. |
 
 Either compare alone refuses the delayed save of a replaced owner: its record has changed, and so has the counter. `test_delayed_save_of_a_replaced_owner` removes
@@ -63,8 +63,21 @@ Three nodes with etcd and two workers each mapped 60 loops in four partitions at
 An owner's process was paused twice for 20 s, and killed twice. Its partitions moved after 6 to 8 s each time, and the leader did not change. The two owners saved 30 and 40 rounds
 without a conflict. All 154 pairs were decided correctly, and the scorer found no violation.
 
+## On separate machines
+
+These runs used 729384e1 at speed 40, with `--churn 0.001` at 40,000 loops. The seconds run from a partition's claim to its save, in real time.
+
+| loops | nodes | partitions; owners | seconds for a plan | result |
+| --- | --- | --- | --- | --- |
+| 40,000 | 5 | 8; 4 | 3.4 to 11.5 | 26 rounds in 6 minutes, and one conflict at a border. The leader did not change. |
+| 160,000 | 20 | 32; 19 | 4.4 to 12.2, and up to 30 in the livelock | For 150 s, only one round was saved. The leader did not change. |
+
+The livelock came from the retry. It rewrote the counter after every failed save, which failed the saves of all other owners, which then did the same. Two owners in a fast store had never shown it.
+A retry now rewrites the counter only if no one else has, so one save of each generation commits. `test_concurrent_saves.py` reproduces it with 19 writers. The large run was not repeated for this entry.
+
 ## What remains
 
+- Saves are serialized, and each makes a running activation start again. In real time, 500,000 loops need one in 27 s. At speed 40, they could delay fleet changes.
 - Every owner loads the whole ledger at the start of a sweep, and watches all demands to keep its own. Both need keys by partition, which data groups will bring.
 - An owner groups all loops again for a fleet version, at about 3 microseconds a loop. Versions that no runner waits for get a tenth of its time.
 - The leader keeps every demand with its payload, which is about 2 kB a loop.

@@ -47,6 +47,7 @@ logger = logging.getLogger(__name__)
 # Event-loop seconds between checks of the leases for which a change waits; the interval doubles.
 MIN_CHECK_SECONDS = 0.25
 MAX_CHECK_SECONDS = 8.0
+MAX_RETRY_SECONDS = 2.0
 MAX_REQUEST_COUNT = 32  # Their deletion must fit one transaction.
 MAX_LISTED_COUNT = 100
 
@@ -118,12 +119,15 @@ class FleetActivator:
             interval_seconds = MIN_CHECK_SECONDS if is_woken else min(2 * interval_seconds, MAX_CHECK_SECONDS)
             self._is_due.clear()
             self._started_count += 1
+            started_at = asyncio.get_running_loop().time()
             try:
                 await self._examine_queue()
             except StoreError as error:
                 logger.debug("Examining the fleet's changes again after %r", error)
                 self._is_due.set()
-                await asyncio.sleep(RETRY_SECONDS)
+                # An owner may need this interval for a save, which takes about as long as an examination.
+                seconds = asyncio.get_running_loop().time() - started_at
+                await asyncio.sleep(min(max(seconds, RETRY_SECONDS), MAX_RETRY_SECONDS))
                 continue
             async with self._has_finished:
                 self._finished_count = self._started_count

@@ -22,14 +22,11 @@ from vantra.planning.sweeps.reservations import Reservation, ReservationConflict
 from vantra.protocol.rounds import RoundPlan
 from vantra.store.codec import SkipCorruptRecord
 from vantra.store.interface import Compare
-from vantra.store.mirror import RETRY_SECONDS
 from vantra.store.rounds import MAX_LOGGED_COUNT, ROUND_COUNTER_KEY, RoundCounter
 from vantra.store.sweeps import StaleStateError, require_commit
 
 # Their ids take about 250 kB of the round's header. A change that forbids more cancels the round.
 MAX_CANCELLED_EXPERIMENT_COUNT = 10_000
-MAX_SAVE_ATTEMPT_COUNT = 16
-BACKOFF_SLOT_COUNT = 7  # Two processes whose saves collide wait for different multiples of a slot.
 
 
 class RoundConflictError(StaleStateError):
@@ -113,10 +110,13 @@ class RoundWriter:
         of `synchronize_rounds` before the plan read the ledger. Raises `RoundConflictError`.
         """
         reservation = await self._cluster.run_blocking(build_reservation, fleet.topology, plan, held_quota)
-        for attempt in range(MAX_SAVE_ATTEMPT_COUNT):
+        counter: RoundCounter | None = None  # Of the last attempt.
+        while counter is None or self._cluster.service_clock.get_time() < plan.start:
             async with self._ledger_lock, self.write_lock:
-                if attempt:  # This also delays the next fleet change, which could otherwise win every race.
-                    await self._increase_counter(0, compares)
+                # An unchanged counter means that a fleet change came first. Rewriting it delays the next one.
+                # After another process's write, that would only fail the other saves in progress.
+                if counter and not await self._repository.increase_counter(counter, 0, compares):
+                    require_commit(await self._cluster.store.commit(compares, []))
                 counter = await self._synchronize_rounds()
                 self._check_reservation(plan, fleet, partition_id, reservation)
                 if planned_after_id is not None:
@@ -127,10 +127,7 @@ class RoundWriter:
                     self.reservations.release_reservation(partition_id)
                     await self._feed.wait_for_revision(revision)
                     return require_commit(self._feed.rounds.get(plan.id))
-            await asyncio.sleep(attempt * RETRY_SECONDS * (plan.id % BACKOFF_SLOT_COUNT) / BACKOFF_SLOT_COUNT)
-            if self._cluster.service_clock.get_time() > plan.start:
-                break
-        raise RoundConflictError(f"round {plan.id} was not saved in {attempt + 1} attempts")
+        raise RoundConflictError(f"round {plan.id} was not saved before its start")
 
     async def finish_round(self, active_round: ActiveRound) -> RoundUsage:
         """Wait until the leader has replaced the round with its entry in the ledger."""
