@@ -15,6 +15,7 @@ from threadpoolctl import threadpool_limits
 from vantra.coordinator.analysis.hold_inputs import HoldInputs, decode_inputs
 from vantra.coordinator.child_process import bind_to_parent
 from vantra.detection.analysis import HoldAnalysis, HoldContext, analyze_hold, compile_detector
+from vantra.experiment.round_index import RoundIndex
 from vantra.protocol.records import Observation, VoidReason
 from vantra.protocol.verdicts import ReceiverState
 from vantra.store.receiver_recovery import restart_recovered_pairs
@@ -47,7 +48,26 @@ def analyze_stored_hold(
     if analysis.state == state:
         return EncodedAnalysis(None, {}, 0)
     write = prepare_write(state, analysis.state, analysis.demand, analysis.traces, encoded)
-    return EncodedAnalysis(write, analysis.voids, len(analysis.new_verdicts))
+    voids = _select_planned_voids(analysis.voids, context.round_index, observation.loop)
+    return EncodedAnalysis(write, voids, len(analysis.new_verdicts))
+
+
+def _select_planned_voids(
+    voids: dict[str, VoidReason], index: RoundIndex, loop_id: str
+) -> dict[str, VoidReason]:
+    """A push before the hold's first planned reading serves other receivers, so this one has lost no phase.
+
+    The hold only covers it if the agent has taken over early.
+    """
+    if not voids:
+        return voids
+    trial_seconds = index.topology.loops[loop_id].get_trial_seconds(index.topology.settings)
+    first_read_time = index.holds[loop_id].start + trial_seconds / 2
+    return {
+        experiment_id: reason
+        for experiment_id, reason in voids.items()
+        if reason is not VoidReason.MISSING_PHASE or index.experiments[experiment_id].start > first_read_time
+    }
 
 
 class AnalysisChild:
