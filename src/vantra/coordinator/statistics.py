@@ -18,6 +18,7 @@ class Statistics(Observable[[str, float]]):
         super().__init__()
         self.counters: Counter[str] = Counter()
         self.slow_grant_count = 0
+        self.critical_grant_count = 0  # Grants that used so much of their window that others may be late.
 
     def record_latency(self, name: str, seconds: float) -> None:
         self.slow_grant_count += name == LEASE_GRANT and seconds > SLOW_GRANT_SECONDS

@@ -15,10 +15,12 @@ from msgspec.structs import replace
 from vantra.coordinator.analysis.child import Detector, EncodedAnalysis, analyze_stored_hold
 from vantra.coordinator.analysis.hold_inputs import HoldInputs, decode_inputs
 from vantra.coordinator.analysis.node_slots import NodeSlots
+from vantra.coordinator.analysis.pacing import AnalysisThrottle
 from vantra.coordinator.analysis.process import AnalysisProcess, select_process
 from vantra.coordinator.membership.loop_faults import LoopFaults
 from vantra.coordinator.replication.peers import PeerMethod, Peers
 from vantra.coordinator.replication.replicas import REPLICA_COUNT
+from vantra.coordinator.scale import LARGE_LOOP_COUNT
 from vantra.coordinator.statistics import Statistics
 from vantra.coordinator.tasks import RequestTasks, RunBlocking, retry_store_errors
 from vantra.coordinator.timing import CoordinatorTiming
@@ -76,6 +78,7 @@ class DetectorService:
         self._processes = () if detector else processes
         self._detector = detector
         self._thread_lock = asyncio.Lock()
+        self._throttle = AnalysisThrottle(statistics)
         self._job_limit = asyncio.Semaphore(MAX_CONCURRENT_JOBS)
         # Each request takes the next free connection, so a node's workers get as much as they complete.
         self._slots = NodeSlots(REQUEST_SIZE)
@@ -152,6 +155,8 @@ class DetectorService:
         """No retry of a request for evidence repeats the analysis."""
         receivers, get_time = self._receivers, asyncio.get_running_loop().time
         async with self._job_limit:
+            if job.loop_count >= LARGE_LOOP_COUNT:
+                await self._throttle.wait_for_turn()
             base = await self._retry(partial(receivers.load_base, job.receiver, job.stored.base))
             analysis = await self._run_detector(job, replace(job.stored.state, bundle=base.bundle))
             started_at = get_time()

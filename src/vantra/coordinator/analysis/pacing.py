@@ -1,6 +1,7 @@
-"""Spreads the analyses of a large round, so that they delay neither its leases nor readers."""
+"""Spreads the analyses of a large fleet, so that they delay neither leases nor readers."""
 
 import asyncio
+import math
 
 from vantra.clock import Clock
 from vantra.coordinator.statistics import Statistics
@@ -9,6 +10,11 @@ MAX_PAUSE_SECONDS = 1.5  # Event-loop time between two batches.
 # The analyses are due after this fraction of the rest, and always within the planner's report timeout.
 REST_FRACTION = 0.25
 MAX_DELAY_SECONDS = 300.0
+# The interval between the starts of two analyses on a worker, in event-loop time.
+THROTTLE_STEP_SECONDS = 0.05  # Added for each critical grant. An analysis takes about as long.
+MAX_THROTTLE_SECONDS = 0.25  # A full queue still ends within its requests' timeout.
+THROTTLE_DECAY_SECONDS = 5.0
+MIN_THROTTLE_SECONDS = 0.01
 
 
 class AnalysisPacer:
@@ -61,3 +67,32 @@ class AnalysisPacer:
         now, batch_count = self._clock.get_time(), max(1.0, self._waiting_count / self._batch_size)
         plant_seconds = max(self._round_end - now, (self._due_time - now) / batch_count, 0.0)
         return min(plant_seconds / self._clock.speed, MAX_PAUSE_SECONDS)
+
+
+class AnalysisThrottle:
+    """Slows a worker's analyses while its grants come close to being late.
+
+    One partition's analyses overlap the holds of others. A late grant voids an experiment and wastes held
+    time, whereas a delayed analysis costs only duration.
+    """
+
+    def __init__(self, statistics: Statistics) -> None:
+        self._statistics = statistics
+        self._lock = asyncio.Lock()
+        self._interval_seconds = 0.0
+        self._updated_at = -math.inf
+        self._grant_count = 0
+
+    async def wait_for_turn(self) -> None:
+        async with self._lock:
+            self._update_interval()
+            if self._interval_seconds > MIN_THROTTLE_SECONDS:
+                self._statistics.counters["analyses_throttled"] += 1
+                await asyncio.sleep(self._interval_seconds)
+
+    def _update_interval(self) -> None:
+        now, count = asyncio.get_running_loop().time(), self._statistics.critical_grant_count
+        seconds = self._interval_seconds + THROTTLE_STEP_SECONDS * (count - self._grant_count)
+        decay = math.exp((self._updated_at - now) / THROTTLE_DECAY_SECONDS)
+        self._interval_seconds = min(seconds, MAX_THROTTLE_SECONDS) * decay
+        self._updated_at, self._grant_count = now, count

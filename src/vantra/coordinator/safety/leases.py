@@ -65,6 +65,7 @@ RELEASE_ATTEMPT_COUNT = 3
 ALL_CLEAR_QUORUM_TIMEOUTS = 4
 # A request that only asks for an all-clear causes no write while this fraction of the lease remains.
 UNRENEWED_LEASE_FRACTION = 0.75
+CRITICAL_GRANT_TRIALS = 0.15 * rules.EARLY_GRANT_TRIALS
 POLL_TRIALS = 0.5  # Leaves half a trial for the report, its write and the revocation.
 
 
@@ -160,8 +161,7 @@ class Leases(Observable[[str]]):
             result = await self._create_lease(experiment, incarnation)
             if isinstance(result, LeaseRecord):
                 record = result
-                self._statistics.record_latency(LEASE_GRANT, asyncio.get_running_loop().time() - started_at)
-                self._statistics.counters["leases_granted"] += 1
+                self._record_grant(asyncio.get_running_loop().time() - started_at)
             elif is_ungranted and result is VoidReason.LEASE_DENIED:
                 reason = result  # A read for each retry would double the load that a late release causes.
             else:  # An earlier copy of the request may have been granted.
@@ -388,6 +388,12 @@ class Leases(Observable[[str]]):
             return VoidReason.LEASE_DENIED
         self._granted_version = max(self._granted_version, fleet_version)
         return record
+
+    def _record_grant(self, seconds: float) -> None:
+        trial_seconds = self._plans.fleets.topology.settings.trial_seconds / self._clock.speed
+        self._statistics.record_latency(LEASE_GRANT, seconds)
+        self._statistics.counters["leases_granted"] += 1
+        self._statistics.critical_grant_count += seconds > CRITICAL_GRANT_TRIALS * trial_seconds
 
     def _merges_updates(self) -> bool:
         return len(self._plans.fleets.topology.loops) >= LARGE_LOOP_COUNT
