@@ -4,7 +4,7 @@ from types import SimpleNamespace
 import pytest
 
 from tests.agent.harness import use_virtual_time
-from vantra.coordinator.analysis.pacing import AnalysisPacer
+from vantra.coordinator.analysis.pacing import MAX_THROTTLE_SECONDS, AnalysisPacer, AnalysisThrottle
 from vantra.coordinator.statistics import LEASE_GRANT, Statistics
 
 BATCH_SIZE = 4
@@ -47,3 +47,23 @@ async def test_analyses_wait_for_the_end_of_the_round_while_grants_are_slow(gran
         statistics.record_latency(LEASE_GRANT, grant_seconds)
         await asyncio.wait([waiting], timeout=0.1)
     assert clock.get_time() - started_at == pytest.approx(expected_delay, abs=1e-3)
+
+
+@pytest.mark.parametrize(
+    ("critical_grant_count", "idle_seconds", "expected_seconds"),
+    [(0, 0, 0), (2, 0, 0.1), (100, 0, MAX_THROTTLE_SECONDS), (100, 30, 0)],
+)
+@use_virtual_time
+async def test_throttle_follows_recent_critical_grants(critical_grant_count, idle_seconds, expected_seconds):
+    statistics, get_time = Statistics(), asyncio.get_running_loop().time
+    throttle = AnalysisThrottle(statistics)
+    await throttle.wait_for_turn()
+    statistics.critical_grant_count = critical_grant_count
+    await asyncio.sleep(idle_seconds)
+    started_at = get_time()
+    await throttle.wait_for_turn()
+    assert get_time() - started_at == pytest.approx(expected_seconds)
+    await asyncio.gather(*(throttle.wait_for_turn() for _ in range(1000)))
+    started_at = get_time()
+    await throttle.wait_for_turn()
+    assert get_time() == started_at
