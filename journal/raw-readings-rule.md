@@ -39,18 +39,4 @@ traces about double. Their miss rate was not measured.
 - Sizes from raw readings and from paired trains are rough. A paired confirmation has listed only the helpful probe.
 - The uncoupled senders of a counter often end as `unknown_lag`.
 
-## Plan for the other guards
-
-Each step keeps the benchmarks above, and adds a test that fails without the moved rule.
-
-1. Difference counters at ingestion, by a channel kind. That decides their uncoupled senders and removes `is_counter` from the rule. Then examine the integrators that
-   are still cleared.
-2. Let `write_results` take several results per test, with the largest request winning. `rules/combination.py` is to be the only writer of `cleared`, `deficit` and `rule_id`.
-3. Split `clearing.decide_tests` along its `causes` table, which already has one mask for each of mean, delay, variance, event rate and recurrence. Start with
-   recurrence, whose `assess_looks` is pure. Mean and delay share the lag family, so they move last and together.
-4. Add `Undecidable` to the interface with the first rule that needs it, and move `unknown_lag` and the reasons of `_explain_exhaustion` to their rules.
-5. Move release (`washout.py`) and calibration. They are by pair and by channel, so the combination has to expand them to tests.
-6. Replace the coincidence guard with a view of the raw rule that counts events. It must pass the two irregular tests, and would save about 12% of a sweep.
-
-Caching segment fits saves less than their 83% of repeats suggests. In 372 analyses of 30 loops they took 10% of the time, against 20% for `record_washouts`, 16% for
-`measure_tests`, 6% each for `has_gain_changed` and coincidences, and 4% for this rule.
+The other guards became [independent rules](independent-rules.md).

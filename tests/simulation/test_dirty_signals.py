@@ -30,8 +30,8 @@ CHANNEL_MODELS = {
 }
 
 
-def simulate_sweep(scenario):
-    record = run_simulation(scenario, seed=0).build_record()
+def simulate_sweep(scenario, seed=0):
+    record = run_simulation(scenario, seed=seed).build_record()
     couplings = sorted((row.sender, row.receiver) for row in record.verdicts if row.coupled)
     return score_run(scenario, record), couplings
 
@@ -63,9 +63,10 @@ def test_coupling_is_found_on_a_dirty_channel(fields):
 def test_disturbance_is_not_reported_as_a_coupling(request, kind, max_lag_seconds):
     scenario = create_scenario(create_loops("abc", max_lag_seconds))
     disturbance = Disturbance("water", kind, interval_seconds=120, amplitude=5, duration_seconds=60)
-    score, couplings = simulate_sweep(replace_plant(scenario, disturbances=(disturbance,)))
+    has_open_bug = (kind, max_lag_seconds) == ("step", None)  # It shows with one of the seeds 0 to 5.
+    score, couplings = simulate_sweep(replace_plant(scenario, disturbances=(disturbance,)), int(has_open_bug))
     assert set(score.violations) <= {"pairs_without_verdict"} and couplings == [("a", "b")]
-    if (kind, max_lag_seconds) == ("step", None):
+    if has_open_bug:
         request.applymarker(pytest.mark.xfail(strict=True, reason="N6"))
     assert score.violations == []
 
