@@ -54,7 +54,7 @@ Each plant ran declared and undeclared: 15 on real clusters, and 24 in ideal swe
 | An undeclared counter that wraps within 3 trials | Cleared as a gauge in every run, although its rate rises by a third | **Open.** It is right when declared. |
 | A level that jumps from 600 to 200, with an effect of 30 in 10 trials | Declared: 29 in one run, and 83 ± 13 in another. Undeclared: 560 to 640, and not as a rate. | **Open** |
 
-## Tests that changed from a0281605 to 41801dd2
+## Tests that changed from a0281605 to 29889d70
 
 No tolerance was widened, and no test became an expected failure. These cover less, or something else:
 
@@ -63,6 +63,8 @@ No tolerance was widened, and no test became an expected failure. These cover le
 | `test_raw_readings`, the wrapping counter | It is now measured only as a counter, in `test_counters`. No test requires a right verdict for a wrapping channel that is read as a gauge, which is the open case above. |
 | `test_shortcuts`, the child's part of the fleet | Replaced by `test_hold_inputs`, which starts no child process, and has no aligned train or fleet change. The pool's expected results now come from the same encoded inputs. |
 | `test_evidence_copies` | It counts where the detector runs, and no longer where an observation is analyzed. |
+| `test_slow_store`, the guarded push | The leader's least latency rose from 1.0 to 1.4 s, which left the faster answers untested. That range is now a second case, in which the sender gets no lease either, but its session may end. |
+| `test_dirty_signals`, the known bug | It moved from seed 0 to seed 1, on which the bug still shows. Seed 0 of that case no longer runs. |
 | `test_routes` | `/v1/investigation` is exempt from the comparison with the OpenAPI document. |
 | `test_changed_clearances`, the kept range | The harm is four times as steep, so the limit is easier to find. The range must now also be unchanged. |
 | `test_frequent_codes`, the known bug | It has four seeds, but the first sets the `xfail` marker, which then also hides a wrong verdict of the other three. |

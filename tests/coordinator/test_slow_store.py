@@ -70,19 +70,21 @@ async def test_slow_store_ends_guarded_pushes_within_the_quorum_timeout(cluster)
     assert (get_reasons(sender), get_reasons(unguarded)) == ({VoidReason.GUARDRAIL_STALE}, set())
 
 
+# With an answer within 1.13 s, the leader is responsive and twice as fast, so the sessions may end instead.
+@pytest.mark.parametrize(("min_leader_seconds", "may_close"), [(1.4, False), (LEADER_LATENCIES[0], True)])
 @run_on_cluster
-async def test_slow_store_grants_no_guarded_push(cluster):
+async def test_slow_store_grants_no_guarded_push(cluster, min_leader_seconds, may_close):
     await cluster.start_fleet(build_fleet(MONITOR))
     await cluster.connect_agent(1, "monitor")
     sender = await cluster.connect_agent(1, "a")
     slow_down_store(cluster)
-    # With an answer within 1.13 s, the leader is responsive and twice as fast, so the sessions end.
-    cluster.links[0].latency_range = (1.4, LEADER_LATENCIES[1])
+    cluster.links[0].latency_range = (min_leader_seconds, LEADER_LATENCIES[1])
     (experiment,) = await cluster.save_round("a", delay=15)
     await cluster.sleep_until(experiment.start - 5)
     sender.send_message(AcquireLease(experiment.id))
     await asyncio.sleep(5)
-    assert sender.list_messages(LeaseDenied) and not sender.list_messages(LeaseGranted)
+    assert sender.list_messages(LeaseDenied) or (may_close and sender.is_closed)
+    assert not sender.list_messages(LeaseGranted)
 
 
 @run_on_cluster
