@@ -93,6 +93,7 @@ CHANGES = {
     "Channel.id": change_channel("id", "power", keeps_alert=False, **RISKY, **OUTDATED),
     "Channel.resources": change_channel("resources", ["r"], **RISKY, **UNBOUNDED),
     "Channel.goal": change_channel("goal", "maximize", is_limit_outdated=True, restores_alert=True),
+    "Channel.kind": change_channel("kind", "gauge", **UNBOUNDED),
     "Channel.lag_seconds": change_channel("lag_seconds", 1, **UNBOUNDED),
     "Channel.max_lag_seconds": change_channel("max_lag_seconds", 2, **UNBOUNDED),
     "Channel.min": change_channel("min", -1000),
