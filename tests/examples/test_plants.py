@@ -13,6 +13,11 @@ def test_both_heaters_warm_each_other():
     assert comparison.max_effect_error < 0.25
 
 
+def test_slow_heater_is_not_listed_as_a_rate():
+    _, verdicts = map_in_virtual_time(HeaterPlant, seed=7)
+    assert {effect.horizon_seconds for verdict in verdicts for effect in verdict.effects} == {None}
+
+
 def test_loads_are_coupled_only_within_their_feeder():
     plant, verdicts = map_in_virtual_time(GridPlant, seed=1)
     comparison = compare_map(plant, verdicts)

@@ -24,6 +24,7 @@ MAX_PULSE_COUNT = 4  # Step tests of one probe. Two suffice if they agree.
 MAX_ATTEMPT_COUNT = 7  # Other pushes can leave one without its neutral time.
 MAX_STEP_EXPERIMENT_COUNT = 24  # Of a pair. Its sender's limits may never allow a step test.
 MIN_SUPPORTING_SCORE = 1.0  # Of a step test that has the sign of a listed effect.
+MAX_OWN_LAG_FRACTION = 0.25  # Of a step test's pulse, for its shape alone to show a ramp.
 MAX_RELATIVE_ERROR = 0.1  # Of a precise step test.
 MAX_RELATIVE_DIFFERENCE = 0.15  # Between such a test and an estimate that it confirms.
 
@@ -96,6 +97,8 @@ def _is_integrating(channel: ChannelState, is_unsettled: bool, step: StepSize | 
         return False
     # An undeclared level that a step test shows to settle has met a limit, or leaks.
     is_ramp = step and step.rate and step.is_significant
+    if step and channel.model.own_lag.is_verified:  # A gauge this slow resembles a ramp within one pulse.
+        is_ramp = is_ramp and channel.own_lag.total_seconds < MAX_OWN_LAG_FRACTION * step.seconds
     return bool(channel.is_level or is_ramp or (is_unsettled and not (step and step.has_settled)))
 
 
