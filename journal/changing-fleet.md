@@ -56,6 +56,16 @@ The target was a ratio of at most 1.3. No run had a violation, and the runs with
 The ratios are below 1 because a quarter of the loops leave: 2,518 to 3,794 pairs last through the sweep, of over 5,000. So a lasting pair costs
 more than in the frozen fleet, and the new loops' pairs are still to be measured in a batch.
 
+### On three real nodes, with faults
+
+`vantra demo` ran 100 loops with churn and constant faults at speed 60, on cores that tests also used. That made a third of the experiments late.
+**No run ended by itself.** We cancelled each when only [the tail](bugs/sweeps/N3.md) was left, in which all faults hit the last sender.
+
+| commit, seed | cancelled at hour | pairs decided | couplings found | false | changes applied | faults | other violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0237ae71, 70101 | 107 | 2,553 of 2,554 | 86 of 86 | 0 | 441 of 441 | 1,512 | None |
+| a0281605, 80101 | 100 | 2,633 of 2,634 | 86 of 86 | 0 | 431 of 431 | 1,521 | None |
+
 ## One change at 40,000 loops
 
 `benchmarks/fleet_changes.py`, with 10 changes a second on three nodes that share two cores.
