@@ -269,6 +269,28 @@ async def test_connections_are_accepted_in_bursts_at_a_limited_rate():
     assert accepted_times[-1] - started_at > 45 / listener.HANDSHAKES_PER_SECOND
 
 
+async def test_connections_that_waited_too_long_do_not_delay_new_ones(monkeypatch):
+    monkeypatch.setattr(listener, "MAX_QUEUE_SECONDS", 1.0)
+    accepted_addresses = []
+
+    class RecordingProtocol(asyncio.Protocol):
+        def connection_made(self, transport):
+            accepted_addresses.append(transport.get_extra_info("peername"))
+            transport.close()
+
+    async with AsyncExitStack() as resources:
+        server = resources.enter_context(*listener.open_listeners("127.0.0.1", 0))
+        for _ in range(200):
+            resources.enter_context(socket.create_connection(server.getsockname()))
+        await asyncio.sleep(1.1)
+        new_address = resources.enter_context(socket.create_connection(server.getsockname())).getsockname()
+        task = asyncio.create_task(listener.accept_connections(server, RecordingProtocol, None))
+        await wait_until(lambda: new_address in accepted_addresses)
+        task.cancel()
+        await asyncio.wait([task])
+    assert len(accepted_addresses) == listener.MAX_BURST_HANDSHAKE_COUNT + 1
+
+
 async def test_refused_export_goes_to_another_node(server, store, tmp_path, monkeypatch):
     monkeypatch.setattr(client_module, "PROBE_STAGGER_SECONDS", 10)
     monkeypatch.setattr(client_module, "HEDGE_SECONDS", 60)

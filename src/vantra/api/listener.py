@@ -1,7 +1,8 @@
 """Accepts connections at a limited rate, so that a burst of handshakes delays no lease.
 
 The agents of a failed node reconnect together, and each handshake takes about 2 ms of the event loop. The
-connections above the rate wait in the kernel's queue, where they cost nothing.
+connections above the rate wait in the kernel's queue, where they cost nothing. A full queue would outlast the
+clients' timeouts, so that no handshake completes. So one that has waited too long is closed instead.
 """
 
 import asyncio
@@ -9,6 +10,8 @@ import errno
 import logging
 import socket
 import ssl
+import struct
+import sys
 from collections.abc import Callable
 from contextlib import suppress
 
@@ -24,6 +27,10 @@ BURST_HANDSHAKE_COUNT = 4
 # A small fleet has too few agents for a long queue. So its worker keeps the rate in turns of up to 0.1 s.
 MAX_BURST_HANDSHAKE_COUNT = 25
 ERROR_DELAY_SECONDS = 1.0
+MAX_QUEUE_SECONDS = 2.0  # Below the timeout of every client, and above the wait after one node's failure.
+CLOSE_COST = 0.01  # Of a handshake.
+
+_TCP_INFO = struct.Struct("24xI24xI")  # `tcpi_unacked` and `tcpi_last_data_recv` of Linux's `tcp_info`.
 
 
 def open_listeners(host: str, port: int) -> list[socket.socket]:
@@ -39,6 +46,17 @@ def open_listeners(host: str, port: int) -> list[socket.socket]:
             if host or error.errno not in (errno.EAFNOSUPPORT, errno.EADDRNOTAVAIL):
                 raise
     return listeners
+
+
+def _has_waited_too_long(listener: socket.socket, connection: socket.socket) -> bool:
+    """A short queue is always served, because its wait was a stall of this process."""
+    if sys.platform != "linux":
+        return False
+    (queue_length, _), (_, milliseconds) = (
+        _TCP_INFO.unpack(x.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size))
+        for x in (listener, connection)
+    )
+    return bool(queue_length > MAX_BURST_HANDSHAKE_COUNT and milliseconds > 1000 * MAX_QUEUE_SECONDS)
 
 
 async def accept_connections(
@@ -70,10 +88,13 @@ async def accept_connections(
                 logger.warning("Cannot accept a connection: %s", error)
                 await asyncio.sleep(ERROR_DELAY_SECONDS)
                 continue
-            handshakes.start_task(complete_handshake(connection))
+            if is_refused := _has_waited_too_long(listener, connection):
+                connection.close()
+            else:
+                handshakes.start_task(complete_handshake(connection))
             now = event_loop.time()
             due_time = max(due_time, now - burst_count / HANDSHAKES_PER_SECOND)
-            due_time += 1 / HANDSHAKES_PER_SECOND
+            due_time += (CLOSE_COST if is_refused else 1) / HANDSHAKES_PER_SECOND
             if due_time > now:
                 await asyncio.sleep(due_time - now)
                 burst_count = MAX_BURST_HANDSHAKE_COUNT if has_few_connections() else BURST_HANDSHAKE_COUNT
