@@ -49,7 +49,13 @@ So the cluster mostly keeps connections alive and answers readers.
 **The leader changed 23 times without a fault** when those 13 rounds ended together. Each successor lost the role after 10 to 25 s, and no round finished meanwhile.
 We infer that finishing the rounds delayed its heartbeats; it was not profiled. No experiment was void for it, because holds need no leader.
 
-RESTART
+### A restart of all nodes
+
+We then killed all nodes and started 5039c470, as an upgrade does. **The cluster did not recover in five minutes, and no command reached it.** Every worker's accept queue was full.
+Its 4,096 connections take 16 s at 250 handshakes a second, and an agent gives up after 15 s, so the workers served only abandoned connections.
+
+A worker now closes a connection that has waited for over 2 s in a long queue. The same restart then had all agents back 86 s after the start, of which 20 s were the start itself.
+A shorter queue would have been simpler, but fails in the same way once a busy worker accepts more slowly.
 
 ## Analyses a second
 
