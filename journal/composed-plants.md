@@ -30,8 +30,10 @@ detector's code, tests or design, and no block or range has changed since its fi
 | 84a8d3c9, with that rule | 10000 to 10299 | 251 | 33 | 16 | 3 | 323 of 429 | 46.6 | 53 |
 | The same | 10000 to 10143 | 118 | 12 | 14 | 1 | 153 of 205 | 46.2 | 24 |
 | 5c516552, with later changes of the rule | 10000 to 10143 | 122 | 9 | 13 | 0 | 173 of 216 | 44.7 | 21 |
+| fea08a65, with [counters, levels and step tests](counters-and-levels.md) | 11000 to 11299 | 275 | 14 | 11 | 2 | 420 of 481 | 35.9 | 33 |
 
 No run had a false detection among its five uncoupled pairs for each plant. Seeds below 10000 are for debugging. The others were not used for it, and a later figure needs new ones once they are.
+The block from 11000 has 43 integrators and the one from 10000 has 64, so part of the difference between their rows is the draw.
 
 The release, on seeds 10000 to 10299 (`docs/error-rates.md` has the current table):
 

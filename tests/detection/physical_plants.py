@@ -59,6 +59,13 @@ class WrappingCounter:
         return self.count % 1500
 
 
+class WrappingAngle:
+    """A gauge that drifts by 1.3 degrees a second and wraps at 360. The high push adds 40 degrees."""
+
+    def advance(self, sender, receiver, time, rng):
+        return (1.3 * time + 40 * max(sender, 0) + rng.gauss(0, 1)) % 360
+
+
 class InvertingGain:
     """The high push adds 20 during the first hold, and subtracts 20 after it."""
 

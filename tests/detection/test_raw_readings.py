@@ -10,6 +10,7 @@ from tests.detection.physical_plants import (
     RehashedFlow,
     Relay,
     SlidingMedian,
+    WrappingAngle,
     build_sweep,
 )
 from tests.detection.response_plant import Response, ResponseSweep, find_effect
@@ -30,6 +31,12 @@ def test_response_that_no_lag_describes_is_confirmed_and_sized(create_model, exp
         assert verdict.coupled, seed
         effect = find_effect(verdict, 0)
         assert effect.effect == pytest.approx(expected, rel=0.25, abs=3 * effect.effect_error), seed
+
+
+def test_response_of_a_declared_gauge_that_wraps_is_confirmed_and_sized():
+    for seed in SEEDS:
+        verdict = build_sweep(WrappingAngle(), seed, kind="gauge").run_rounds(60)["a", "b"]
+        assert verdict.coupled and find_effect(verdict, 0).effect == pytest.approx(40, rel=0.25), seed
 
 
 def test_model_alone_clears_a_duty_cycle(monkeypatch):
