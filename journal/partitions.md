@@ -119,6 +119,6 @@ A guardrail between two rounds kept the reaction time of the later assignment, a
 Planning is not the next limit. A hundred partitions need about 300 CPU-seconds in a cycle of 2,700. The leader's memory and its work for each fleet change were,
 so [owners](partition-owners.md) now plan the partitions.
 
-**Workers that load only their partitions.** A worker needs `Partition.topology` for its sessions, and the rounds that reserve any of its resources. So the round's header needs the numbers of the partitions that it touches,
+**Workers that load only their partitions.** [Less than this was built](routed-agents.md). A worker needs `Partition.topology` for its sessions, and the rounds that reserve any of its resources. So the round's header needs the numbers of the partitions that it touches,
 and the fleet a stored snapshot for each partition. An agent is redirected to one of several workers of its partition. A grant must wait until the worker knows the presence of every guardrail on the sender's
 resources, which is within the second ring of loops that `Partition` already has.
