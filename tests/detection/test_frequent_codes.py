@@ -36,7 +36,7 @@ def test_hold_of_error_codes_changes_neither_the_noise_unit_nor_the_map(
     request, round_index, codes, rate, quantum
 ):
     # The known bug spares about a third of the seeds.
-    is_known_bug = (codes, quantum) == ([-1.0, 0.0], 2.0)
+    is_known_bug, decided_pairs = (codes, quantum) == ([-1.0, 0.0], 2.0), []
     for seed in range(4 if is_known_bug else 1):
         sweep, rng = build_sweep(replace(MODEL, quantum=quantum), seed), random.Random(seed)
         sweep.run_rounds(round_index)
@@ -48,10 +48,11 @@ def test_hold_of_error_codes_changes_neither_the_noise_unit_nor_the_map(
         assert all(x.ruled_out_effect < 4 for x in sweep.run_rounds(0).values())
         verdicts = sweep.run_rounds(40)
         assert all(y.coupled == (x == ("a", "b")) for x, y in verdicts.items())
-        if is_known_bug:
-            request.applymarker(pytest.mark.xfail(strict=True, reason="adjacent_codes_shrink_quantum"))
-        assert verdicts.keys() == set(itertools.permutations("abc", 2))
         assert max(decode_evidence(x).channels[0].noise.unit for x in sweep.states.values()) < 2
+        decided_pairs.append(verdicts.keys())
+    if is_known_bug:
+        request.applymarker(pytest.mark.xfail(strict=True, reason="adjacent_codes_shrink_quantum"))
+    assert all(x == set(itertools.permutations("abc", 2)) for x in decided_pairs)
 
 
 @pytest.mark.parametrize("baseline", [-9e17, None], ids=["level", "range"])
