@@ -58,13 +58,14 @@ more than in the frozen fleet, and the new loops' pairs are still to be measured
 
 ### On three real nodes, with faults
 
-`vantra demo` ran 100 loops with churn and constant faults at speed 60, on cores that tests also used. That made a third of the experiments late.
-**No run ended by itself.** We cancelled each when only [the tail](bugs/sweeps/N3.md) was left, in which all faults hit the last sender.
+`vantra demo` ran 100 loops with churn and constant faults at speed 60, on cores that tests also used. That made up to a third of the experiments late.
+**One of three runs ended by itself.** We cancelled the two on earlier commits when only [the tail](bugs/sweeps/N3.md) was left, in which all faults hit the last sender.
 
-| commit, seed | cancelled at hour | pairs decided | couplings found | false | changes applied | faults | other violations |
+| commit, seed | hours | pairs decided | couplings found | false | changes applied | faults | other violations |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | 0237ae71, 70101 | 107 | 2,553 of 2,554 | 86 of 86 | 0 | 441 of 441 | 1,512 | None |
 | a0281605, 80101 | 100 | 2,633 of 2,634 | 86 of 86 | 0 | 431 of 431 | 1,521 | None |
+| 0f30af08, 80102 | 42.5 | All 3,294 | 83 of 83 | 0 | 160 of 160 | 755 | None |
 
 ## One change at 40,000 loops
 
