@@ -39,13 +39,16 @@ A partition now takes priority and waits, if receivers beside a reserved loop ha
 | Seed 3 | 2.82; 14.2 | 3.35; 17.4 | 2.97; 14.4 | 2.93; 14.9 |
 | Seed 4 | 2.64; 10.3 | 3.18; 15.8 | 2.95; 16.8 | 2.94; 15.1 |
 | Mean | 2.81; 11.8 | 3.28; 17.3 | 3.05; 18.0 | 3.03; 15.9 |
-| Seed 5: 800 loops in four partitions, not used for the choice | | 3.23; 16.8 | | 2.87; 24.1 |
+| Seed 5: 800 loops in four partitions, not used for the choice | | 3.23; 16.8 | 3.06; 19.4 | 2.87; 24.1 |
 
-The excess held time falls from 17% to 9%, and the duration does not improve. A limit of 50% gains less than the noise on top of that. It was tried as the default,
-and made the three partitions of a small ring run almost only in turn.
+The excess held time falls from 17% to 9%, and the duration does not improve. A limit of 50% is equal on seeds 1 to 4, and better on seed 5. It was tried as the default,
+and made the three partitions of a small ring run almost only in turn. It deserves more seeds with several partitions.
 In the runs of 24 and 25 hours, 99.9% of the pairs were decided after 14 and 16 hours, and their last pairs were not traced.
 A free receiver that needs the current time of day prevents the wait, and so does a deadline within three rounds.
 Also deferring every request on a channel with a reserved sender gave 3.18, 2.87 and 2.95 on seeds 1, 2 and 5, which is no clear gain.
+
+Large partitions rarely wait. With the scripted detector, 6,000 loops in two partitions (seed 9305) hold 9.63 hours each with and without the rule, and take 50.0 and 49.2 hours.
+One planner takes 9.49 and 40.6.
 
 **The duration has a floor.** Holding a border loop reserves its resources on both sides, so two neighbouring resources of different partitions work in turn.
 Deciding 90% of the pairs took 7.3 hours in place of 8.5, but 4.2 with one planner. Only rounds that share their holds across partitions would remove that.

@@ -38,6 +38,9 @@ A failover needs 2.5 s of silence. But the event loop releases the interpreter l
 
 Eight partitions had a thread each. A process now plans in two threads, and the leader of a large fleet does not plan at all. It still reconciles and activates fleet changes.
 
+At 150,000 loops (4b0a7e58, before owners), the leader then changed 22 times in 6.5 minutes, each 10 to 25 s after its election. A new leader applied all demands to its mirror
+in one turn of the event loop, which takes 2.1 CPU-seconds at that size. It now applies 2,000 at a time. The stall of about 8 s that deposed the first leader was not traced, and the fix was not run at that size for this entry.
+
 ## Design
 
 | question | choice | alternative |
@@ -56,6 +59,11 @@ Either compare alone refuses the delayed save of a replaced owner: its record ha
 both, and the check for shared resources then fails.
 
 An owner uses the leader's wall clock for blackouts, and the leader checks each new round against them, because a node's own wall clock may be wrong.
+
+## Fault schedules
+
+Schedules with `--partitions` fail owners 3 to 6 times, mostly just before a save. One of the first 165 never finished (seed 9227): a status with an unknown outcome committed after a later one,
+so the leader waited for an owner that had finished. An owner now saves its status again when it sees such a write.
 
 ## On real processes
 

@@ -95,6 +95,8 @@ deferring it as trains are deferred is the next thing to try. The run of 50 hour
 
 On three real nodes with etcd, a ring of 24 loops in three partitions was mapped without a violation while the leader's node was killed.
 
+[Later runs](border-costs.md) found another cause of the borders' cost.
+
 ## Changes that are faster than a plan
 
 At 40,000 loops with 1.2 changes a second, only one of eight partitions planned a round in 4.5 minutes. No test had shown it, because a computation takes no virtual time.

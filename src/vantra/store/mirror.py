@@ -174,3 +174,20 @@ class Mirror(Generic[Value]):
         if self._on_change:
             for notification in notifications:
                 self._on_change(*notification)
+
+
+class SlicedMirror(Mirror[Value]):
+    """A `Mirror` of many independent keys. It lets the event loop run after each `PAGE_SIZE` changes.
+
+    `values` may therefore have a part of an update, but `revision` advances only with the whole.
+    """
+
+    async def run(self) -> None:
+        async with aclosing(follow_prefix(self._store, self._prefix)) as updates:
+            async for update in updates:
+                start = 0
+                while len(update.changes) - start > PAGE_SIZE:
+                    self._apply_update(Update(update.changes[start : start + PAGE_SIZE], self.revision))
+                    start += PAGE_SIZE
+                    await asyncio.sleep(0)
+                self._apply_update(Update(update.changes[start:], update.revision))

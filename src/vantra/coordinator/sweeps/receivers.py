@@ -27,7 +27,7 @@ from vantra.protocol.sweeps import Sweep, SweepProgress
 from vantra.protocol.verdicts import ReceiverDemand, ReceiverState, UndecidedReason, Verdict
 from vantra.store.batching import BATCH_SIZE
 from vantra.store.interface import Compare
-from vantra.store.mirror import Mirror
+from vantra.store.mirror import Mirror, SlicedMirror
 from vantra.store.pair_codes import decode_pair_code
 from vantra.store.receivers import DEMAND_PREFIX, decode_demand
 from vantra.store.selected_mirror import SelectedMirror
@@ -56,7 +56,8 @@ class SweepReceivers(Observable[[str]]):
         self._false_alarms = false_alarms
         self._updater = ReceiverUpdater(cluster.receivers, [fence], cluster.run_blocking)
         self._reconciled_updater = ReconciledUpdater(cluster.fleets, self._updater)
-        mirror_type = Mirror if loads_all else SelectedMirror
+        # Applying 150,000 demands at once takes 2 s, in which a new leader would lose its role.
+        mirror_type = SlicedMirror if loads_all else SelectedMirror
         self._mirror: Mirror[ReceiverDemand] = mirror_type(
             cluster.store, DEMAND_PREFIX, decode_demand, self._count_change
         )

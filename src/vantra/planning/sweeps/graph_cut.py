@@ -15,7 +15,7 @@ from vantra.planning.sweeps.partitions import UNASSIGNED, find_partition_number,
 
 # The planner's annealing budget still suffices for this many, and a plan takes seconds.
 DEFAULT_PARTITION_LOOP_COUNT = 5000
-# Borders that cut this fraction of the pairs cost 5% to 14% of the held time. Annealing saves 4% to 8.5%.
+# Borders that cut this fraction of the pairs cost about 9% of the held time. Annealing saves 4% to 8.5%.
 DEFAULT_MAX_CUT_FRACTION = 0.05
 # A partition is cut again once its size rounds to two or more of the requested ones.
 MAX_SIZE_RATIO = 1.5
