@@ -36,3 +36,51 @@ Ideal sweeps, one run each. The variants of a fleet continue from the same state
 | | Passes and such trains | 1,077 | 291 | | 44 |
 
 At 150 members, 498 of 550 slots confirmed their pair at once, 49 passed their level on, and 3 failed. Short pulses leave a slow part less excluded, so the sweep had 38 sizing trains instead of 22.
+
+### When the lock is rationed
+
+A deadline of 50 hours gives 150 members as much lock time for each sender as 500 have in a week. It is only a model of that size: 500 members have three times as many suspects and retests for each probe.
+
+| 150 loops on one feed (seed 6122), deadline 50 hours, 622 couplings from `min_effect` | pairs confirmed at hour 24 | at hour 29.5 | couplings found at hour 51 |
+| --- | --- | --- | --- |
+| Trains, aligned where that is cheaper | 397 | 486 | Stopped early |
+| **Passes as well** | 473 | 619 | 615, and 3 false |
+
+### Other resources
+
+Ideal sweeps without alignment, one run each. Passes are rare or absent on all three kinds of resource, so they gain nothing there.
+
+| resources | confirmations by a slot | held loop-hours; sweep hours |
+| --- | --- | --- |
+| Small: 100 loops on 15 resources (seed 6163) | 10 of 247 | 984; 45, and without passes 836; 29. Confirmations cost 260 and 243. The rest is a long tail of sizing and further effects, whose cause was not traced. |
+| Mixed: 100 loops with `--mixed-channels` (seed 6171) | 0 of 190 | 2,077; 88 |
+| Slow: 60 loops with `--harsh --single-feed` (seed 6172) | 0 of 42 | Stopped at hour 69 |
+
+### One feed of 150 loops with default settings
+
+Whole simulations of new fleets at 5ed994ea, without a violation. Before aligned trains and passes, one such sweep took 142 hours and 5,469 loop-hours.
+
+| seed | held loop-hours | sweep hours | couplings missed | false detections |
+| --- | --- | --- | --- | --- |
+| 6151 | 4,266 | 144.5 | 1 of 668 | 0 |
+| 6152 | 4,136 | 128.8 | 0 of 517 | 2 |
+| 6153 | 4,029 | 134.7 | 0 of 647 | 0 |
+
+**The targets of 4,000 loop-hours and 95 hours are missed.** In an ideal sweep of 125 hours, the feed's lock was busy for 106: retests of the mean 26, confirmations 24, sizing 20, coincidence checks 11,
+first looks 10 and the other rules 15. For over half of that time it serves receivers on a sender's other resources, or sizes an effect. Aligned trains save held time, but lock the feed for 6 to 8 hours longer than held trains or passes.
+So no choice of confirmation meets both targets, and 300 members do not fit a week at this rate. Neither 300 nor 500 members were run; `benchmarks/crowded_sweep.py` can do that on many cores.
+
+## Level and power
+
+`benchmarks/slot_levels.py` draws passes whose slots reach the plant for only half of the senders, at levels of 0.1 to 0.2 and an effect of 4 noise units. On 15 kinds of signal and three recorded traces,
+3,069 slots without an effect had 184 detections and passed on a level of 364 in all. Their levels allowed 608 for that sum. Of 3,074 slots with an effect, 2,969 were detections at once.
+The other 11 kinds got no slot. Of the other 12 traces, one did not finish its screening in two minutes, and the rest were not run.
+
+In 14 whole simulations of 20 reactive tuners with strong couplings and no alignment, at a rate of 0.01, 400 slots and 412 trains gave no false detection among 4,550 uncoupled pairs.
+
+## Found on the way
+
+- **Two passes of one round each took the round's share of the balance.** All grants were then reduced, and a slot whose level is below one over its candidates cannot detect anything: 0 of 591 beside strong neighbours, and 303 of 312 after the fix.
+  Passes that the balance does not cover now wait.
+- **An early exit voided a pass at no cost.** An independent check pointed out that a loop which leaves because of the push voids every slot but the last few, so that only those are tested and the rest are drawn again.
+  Only an exit before the own pulse is free now. The price is that one crash can spend the attempts of a whole pass, so passes stop under frequent faults.

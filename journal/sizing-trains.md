@@ -35,3 +35,9 @@ so the planner [tried](sizing-pulses.diff) one pulse of 1.5 cells, with other se
 | **Trains** | 62 | 19.5 | 197 | 125 |
 | A pulse for each first train | 66 | 15.1 | 320 | 121 |
 | A pulse for every train that holds no bystander | 89 | 13.6 | 756 | 125 |
+
+## Exposing a response with another lag, beside many senders
+
+On one feed of 150 loops, the few sizing trains that hold every loop cost 215 to 420 loop-hours. [This diff](exposed-lag-sizing.diff) lets a receiver with over 40 senders try an exposed train for a response with another lag,
+and counts it only if it refutes that lag. In one pair of whole simulations (seed 6151), sizing cost 277 loop-hours instead of 437, but the sweep 4,486 instead of 4,266, because its confirmations cost more.
+One pair cannot separate either difference from chance, and the diff has no test, so it is not adopted.
