@@ -10,7 +10,7 @@ time; [docs/](../docs) has the current ones. An entry that a later one supersede
 | Cost of a sweep | [where the time goes](sweep-time.md), [held loop-hours](hold-cost.md), [planning rounds](round-planner.md), [cohorts and overloaded sweeps](round-cohorts.md), [where the held time goes](held-time.md), [the account](held-time-account.md), [sizing trains](sizing-trains.md), [couplings first](couplings-first.md), [lock queues](lock-queues.md), [costs before washouts](earlier-sweep-costs.md) |
 | Running a sweep | [the driver](sweep-driver.md), [the deadline](sweep-deadline.md), [estimates](sweep-estimate.md), [the end under faults](sweep-tail.md), [open pairs](sweep-completion.md), [the expected end](sweep-forecast.md), [unfinished pairs and later sweeps](sweep-carry-over.md), [the time of day](sweep-time-of-day.md) |
 | A changing fleet | [changes by loop](changing-fleet.md), [surviving evidence](changing-evidence.md), [simulated changes](simulated-fleet-changes.md) |
-| Diagnosis and alerts | [diagnosis](diagnosis.md), [sustained checks](sustained-checks.md), [alerts across a failover](alerts.md), [stable alerts](stable-alerts.md), [limits and raw readings](raw-limit-check.md), [shared tolerances](shared-tolerances.md) |
+| Diagnosis and alerts | [diagnosis](diagnosis.md), [sustained checks](sustained-checks.md), [alerts across a failover](alerts.md), [stable alerts](stable-alerts.md), [limits and raw readings](raw-limit-check.md), [shared tolerances](shared-tolerances.md), [investigating one loop](investigations.md) |
 | Leases and plant safety | [fenced leases](fenced-leases.md), [proof of neutral](agent-proof-of-neutral.md), [read-back](agent-readback.md), [duplicate processes](duplicate-processes.md), [amplitudes](amplitude-recovery.md), [the latency of a stop](stop-latency.md), [holes in the promises](remaining-promise-holes.md) |
 | The agent | [runtime](agent-runtime.md), [wheel](agent-wheel.md), [message rate](agent-message-rate.md), [Prometheus readings](prometheus-sample-times.md) |
 | The cluster | [service time](service-time.md), [failover](failover.md), [member recovery](member-recovery.md), [peer timeouts](peer-timeouts.md), [the etcd client](etcd-client.md), [stale reads](etcd-stale-reads.md), [waits and bounds](coordinator-limits.md), [credentials](credentials.md) |

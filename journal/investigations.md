@@ -1,0 +1,38 @@
+# Investigating one loop
+
+## The problem
+
+A sweep answers "who harms this loop" after hours, and only at neutral, one sender at a time. An incident needs a ranking in minutes. Its sender may have converged, its receiver may be
+beyond its guardrail, and two senders may harm only together. A rest of 15 minutes follows each hold, so a bisection of 60 neighbors by 6 successive rounds would take over 90 minutes.
+
+## The decision
+
+- **One round holds the receiver where it is, and returns each neighbor to neutral for its own short interval.** A regression on those intervals and on the neighbors' trials ranks them. The ranking is only an estimate, so it may use anything.
+- **A second round confirms with new randomness**: a pulse train at the values of the suspect's own harmful trials, or a return to neutral at a random time if nobody may be pushed. Each kind has its own false-alarm budget.
+- **A finding is stored beside the map.** It holds at the receiver's operating point and with its partner's push, which a verdict does not.
+- **Priority is a claim on resources in the store.** Every planner excludes claimed resources, whichever node runs it. A diagnosis during a sweep uses the same claims.
+- The search (`investigation/`) has no I/O. The coordinator stores its state after each round, so another leader continues it.
+
+## What failed
+
+Counts are runs on development seeds, with one sender of 10 noise units among 60.
+
+| design | result |
+| --- | --- |
+| Nested long holds, as in a bisection | 1 of 6 exploring senders ranked first: a held sender shows none of its harmful trials |
+| Staggered short holds | 48 of 60 |
+| The same, keeping tentative suspects for the next round | 54 of 60 |
+| The same, with the receiver's own lag as the prior | 55 of 60 |
+| Trains of 20 cells | A third failed at a time constant of 2 trials, and each failure costs a rest. Now 34. |
+| Pushing two senders to the median of their harmful trials | On a real cluster the sum stayed below the threshold, and the finding named one. With the furthest trial and a train for each partner: both named in 20 of 20 runs with 2 neighbors, 19 of 20 with 20. |
+| Sizing the first round by the slowest channel | In generated fleets it took 60 minutes and exceeded hold caps. It follows the fastest now. |
+| Regression on all readings | 72 s of CPU for one ranking. It uses at most 600 now. |
+
+## Open
+
+- On a real cluster, exploring seed 1015 ended with a wrong `no_cause`, and converged seed 3010 had not ended after 2 hours. Neither cause is known. Seed 1015 is confirmed in virtual time.
+- On development seeds, nearly all late results had a time constant of 30 s, where adjacent intervals overlap in the response.
+- A finding by holds alone needs two confirming rounds, so about 84 minutes.
+- If a fault voids every train, nothing is confirmed by pushes.
+- A claim cancels the whole overlapping round of a sweep, including its loops on other resources.
+- Nothing was timed at 2,000 neighbors, or in a fleet of 40,000 loops.
