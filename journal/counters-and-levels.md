@@ -23,6 +23,7 @@ tap changers, attributed the end of one probe's response to the next probe, and 
 | The same: right sizes, hidden harms, loop-hours | 75%, 3, 46.6 | 87%, 2, 35.9 |
 | Checks of `integrating_channels.py`, one run (0f30af08) | 6 of 8 | 8 of 8 |
 | Tap changer, 16 seeds: wrong sizes | 14 | 1 |
+| Two generated fleets of 100 loops in ideal sweeps, seeds 5101 and 5102: loop-hours, missed of 344 (46771574, with other changes) | 1,457, 39 | 1,377, 36 |
 | 70 irregular responses from seed 91000: coupled, beyond two errors, loop-hours | 70, 8, 912 | 70, 6, 876 |
 | 12 real traces, 6 loops, seeds 11 to 13: missed of 180, loop-hours | 3, 905 | 3, 890 |
 | 21 contract cases at the smallest size, 630 couplings, seed 9500, release against 074afe5b: missed, missized, false of 12,600, summed hours per loop | 4, 21, 0, 129 | 3, 31, 2, 128 |

@@ -19,7 +19,7 @@ relay with hysteresis, a tank. Each earlier fix added a guard for one shape. [do
 
 The composed plants were measured before the bound on rare excursions was relaxed, which cleared at least one development seed again. Of their 16 wrong clearances, 12
 have an integrator. The varied fleet's total was 1,594 at first, and the difference includes other changes. Seven real traces cost the same, and bursty disk and network
-traces about double. Their miss rate was not measured.
+traces about double. [A later run](counters-and-levels.md#results) found the same miss rate as the release's.
 
 ## What failed
 
@@ -36,7 +36,7 @@ traces about double. Their miss rate was not measured.
 ## What remains
 
 - A change below a fifth of an excursion, or of up to three quarters of a rare one, is cleared. The verdict states that as `raw_effect`.
-- Sizes from raw readings and from paired trains are rough. A paired confirmation has listed only the helpful probe.
-- The uncoupled senders of a counter often end as `unknown_lag`.
+- Sizes from raw readings and from paired trains are rough, unless [step tests](counters-and-levels.md) replace them.
+- Real traces cost about 60% more than in the release, since the rule must bound a change of their bursts.
 
 The other guards became [independent rules](independent-rules.md).
