@@ -21,7 +21,7 @@ tap changers, attributed the end of one probe's response to the next probe, and 
 | --- | --- | --- |
 | [Composed plants](composed-plants.md), held-out seeds from 10000 before and from 11000 after: coupled, cleared | 84%, 5.3% | 92%, 3.7% |
 | The same: right sizes, hidden harms, loop-hours | 75%, 3, 46.6 | 87%, 2, 35.9 |
-| Checks of `integrating_channels.py`, one run (0f30af08) | 6 of 8 | 8 of 8 |
+| Checks of `integrating_channels.py`, one run each at 0f30af08 and 46771574 | 6 of 8 | 8 of 8 |
 | Tap changer, 16 seeds: wrong sizes | 14 | 1 |
 | Two generated fleets of 100 loops in ideal sweeps, seeds 5101 and 5102: loop-hours, missed of 344 (46771574, with other changes) | 1,457, 39 | 1,377, 36 |
 | 70 irregular responses from seed 91000: coupled, beyond two errors, loop-hours | 70, 8, 912 | 70, 6, 876 |
