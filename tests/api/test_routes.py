@@ -16,7 +16,9 @@ from vantra.api.application import routes
 from vantra.api.errors import ApiError
 from vantra.api.routing import MAX_BODY_BYTES
 from vantra.api.server import UNDO_LOG_FILE
+from vantra.protocol.investigations import Investigation, InvestigationRequest, InvestigationState
 from vantra.store.interface import CompactedError, Delete
+from vantra.store.investigations import InvestigationRecord, InvestigationRepository
 from vantra.store.snapshot_reads import CURSOR_PIN_KEY
 from vantra.store.undo_log import UndoLog
 
@@ -199,14 +201,16 @@ async def test_responses_match_the_openapi_document(server):
     await save_verdicts(server, {("a", "b"): 5.0})
     await archive_map(server)
     await server.operator.post("/v1/stops")
+    investigation = Investigation(1, InvestigationRequest("b"), InvestigationState.CANCELLED, 0.0, "", "")
+    await InvestigationRepository(server.services.store).save_record(InvestigationRecord(investigation), [])
     for path, operations in document["paths"].items():
         operation = operations.get("get", {"responses": {}})
         content = operation["responses"].get("200", {}).get("content", {})
         if schema := content.get("application/json", {}).get("schema"):
-            item_id = {"/v1/resource": "chw", "/v1/sweep": 1}.get(path, "b")
+            item_id = {"/v1/resource": "chw", "/v1/sweep": 1, "/v1/investigation": 1}.get(path, "b")
             values = {"sender": "a", "receiver": "b", "since": 1, "query": "c", "id": item_id}
             query = {x["name"]: values[x["name"]] for x in operation.get("parameters", ()) if x["required"]}
-            if path in ("/v1/sweeps/cost", "/v1/investigation"):  # Neither exists without agents.
+            if path == "/v1/sweeps/cost":  # It does not exist without agents.
                 continue
             response = await server.operator.get(path, **query)
             validate_instance(response, schema | {"components": document["components"]})
