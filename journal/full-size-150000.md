@@ -47,7 +47,7 @@ In the later steady state, a node spent 0.5 cores in the detector, 1.5 to 2.4 in
 So the cluster mostly keeps connections alive and answers readers.
 
 **The leader changed 23 times without a fault** when those 13 rounds ended together. Each successor lost the role after 10 to 25 s, and no round finished meanwhile.
-We infer that finishing the rounds delayed its heartbeats; it was not profiled. No experiment was void for it, because holds need no leader.
+A new leader applied all demands in one turn of its event loop, which takes 2.1 s and [is now divided](partition-owners.md). The first leader's stall of 8 s is not traced. No experiment was void for it, because holds need no leader.
 
 ### A restart of all nodes
 
@@ -55,6 +55,7 @@ We then killed all nodes and started 5039c470, as an upgrade does. **The cluster
 Its 4,096 connections take 16 s at 250 handshakes a second, and an agent gives up after 15 s, so the workers served only abandoned connections.
 
 A worker now closes a connection that has waited for over 2 s in a long queue. The same restart then had all agents back 86 s after the start, of which 20 s were the start itself.
+With partition owners, all 30 partitions then planned a round within 40 s, and the leader stayed. Most of those rounds held only a fifth of their loops, which we did not trace.
 A shorter queue would have been simpler, but fails in the same way once a busy worker accepts more slowly.
 
 ## Analyses a second
