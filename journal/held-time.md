@@ -85,3 +85,24 @@ A third of the pairs leave during a changing sweep, so it costs about 1.45 times
 | Others | 72 | |
 
 Without the bystanders, the sweep would cost about 2,580, which is below the target of 2,800.
+
+## 400 loops with aligned trials and independent rules
+
+Whole simulations of seeds 80201, 80202 and 80203 at 97840cae, one run each, without a violation. Their mean is 3,015 loop-hours and 32.8 hours, which **misses 2,800 and 30**.
+[Three other seeds](aligned-trials.md#results) met both at a slightly earlier commit, with 2,752 and 27.7. We did not run both commits on the same fleets, so the difference may be the fleets or the code.
+The limit is the fair bound, about 1,100 loop-hours and 10.5 hours for such fleets.
+
+| loop-hours | 80201 | 80202 | 80203 |
+| --- | --- | --- | --- |
+| First looks | 1,272 | 1,407 | 1,364 |
+| Confirmations, of which bystanders | 440, 331 | 479, 364 | 594, 444 |
+| Sizing | 51 | 191 | 176 |
+| Retests of the mean and of delays | 451 | 439 | 478 |
+| Washouts | 227 | 263 | 246 |
+| Event rates | 111 | 138 | 158 |
+| Idle time and handovers | 93 | 118 | 114 |
+| Others | 82 | 73 | 79 |
+| **Total** | **2,727** | **3,108** | **3,209** |
+| Hour by which half of the pairs had their verdict; 90%; 99%; all | 4.2; 9.5; 18.4; 30.3 | 5.7; 11.7; 24.2; 34.5 | 5.8; 11.6; 21.4; 33.7 |
+
+Two thirds of the duration is still the tail. Bystanders that cannot align to a lagged response, and sizing for which everyone holds, are what separates the two costlier fleets from the target.
