@@ -56,6 +56,8 @@ Its 4,096 connections take 16 s at 250 handshakes a second, and an agent gives u
 
 A worker now closes a connection that has waited for over 2 s in a long queue. The same restart then had all agents back 86 s after the start, of which 20 s were the start itself.
 With partition owners, all 30 partitions then planned a round within 40 s, and the leader stayed. Most of those rounds held only a fifth of their loops, which we did not trace.
+An independent test found that this lost `vantra stop` behind 100 other clients of a paused worker. So the command now repeats a failed connection, and a long queue has over 250 connections instead of 25.
+The restart was not repeated with that value.
 A shorter queue would have been simpler, but fails in the same way once a busy worker accepts more slowly.
 
 ## Analyses a second

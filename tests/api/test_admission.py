@@ -269,7 +269,12 @@ async def test_connections_are_accepted_in_bursts_at_a_limited_rate():
     assert accepted_times[-1] - started_at > 45 / listener.HANDSHAKES_PER_SECOND
 
 
-async def test_connections_that_waited_too_long_do_not_delay_new_ones(monkeypatch):
+@pytest.mark.parametrize(
+    ("old_count", "expected_count"), [(100, 100), (300, listener.MAX_SHORT_QUEUE_LENGTH)]
+)
+async def test_only_a_long_queue_loses_the_connections_that_waited_too_long(
+    monkeypatch, old_count, expected_count
+):
     monkeypatch.setattr(listener, "MAX_QUEUE_SECONDS", 1.0)
     accepted_addresses = []
 
@@ -280,7 +285,7 @@ async def test_connections_that_waited_too_long_do_not_delay_new_ones(monkeypatc
 
     async with AsyncExitStack() as resources:
         server = resources.enter_context(*listener.open_listeners("127.0.0.1", 0))
-        for _ in range(200):
+        for _ in range(old_count):
             resources.enter_context(socket.create_connection(server.getsockname()))
         await asyncio.sleep(1.1)
         new_address = resources.enter_context(socket.create_connection(server.getsockname())).getsockname()
@@ -288,7 +293,7 @@ async def test_connections_that_waited_too_long_do_not_delay_new_ones(monkeypatc
         await wait_until(lambda: new_address in accepted_addresses)
         task.cancel()
         await asyncio.wait([task])
-    assert len(accepted_addresses) == listener.MAX_BURST_HANDSHAKE_COUNT + 1
+    assert len(accepted_addresses) == expected_count + 1
 
 
 async def test_refused_export_goes_to_another_node(server, store, tmp_path, monkeypatch):

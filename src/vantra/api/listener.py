@@ -28,6 +28,7 @@ BURST_HANDSHAKE_COUNT = 4
 MAX_BURST_HANDSHAKE_COUNT = 25
 ERROR_DELAY_SECONDS = 1.0
 MAX_QUEUE_SECONDS = 2.0  # Below the timeout of every client, and above the wait after one node's failure.
+MAX_SHORT_QUEUE_LENGTH = HANDSHAKES_PER_SECOND
 CLOSE_COST = 0.01  # Of a handshake.
 
 _TCP_INFO = struct.Struct("24xI24xI")  # `tcpi_unacked` and `tcpi_last_data_recv` of Linux's `tcp_info`.
@@ -56,7 +57,7 @@ def _has_waited_too_long(listener: socket.socket, connection: socket.socket) -> 
         _TCP_INFO.unpack(x.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size))
         for x in (listener, connection)
     )
-    return bool(queue_length > MAX_BURST_HANDSHAKE_COUNT and milliseconds > 1000 * MAX_QUEUE_SECONDS)
+    return bool(queue_length > MAX_SHORT_QUEUE_LENGTH and milliseconds > 1000 * MAX_QUEUE_SECONDS)
 
 
 async def accept_connections(

@@ -33,7 +33,7 @@ async def create_stop(
     ] = None,
     reason: Annotated[str, typer.Option(help="Text for the audit log.")] = "",
     wait_seconds: Annotated[
-        float, typer.Option("--wait", min=0, help="Seconds to wait for the loops' confirmations.")
+        float, typer.Option("--wait", min=0, help="Seconds to wait for a node and the confirmations.")
     ] = 10,
     stop_id: Annotated[
         str | None,
@@ -72,6 +72,7 @@ async def _send_to_all_nodes(session: Session, body: dict[str, Any], deadline: f
     """Return the first result that a quorum saved, or else the combination of the partial results.
 
     Once a node has accepted the stop, the others are awaited until `deadline`, in event-loop time.
+    While none has answered, a failed connection is repeated until then: an overloaded node closes some.
     """
     import asyncio
 
@@ -81,12 +82,17 @@ async def _send_to_all_nodes(session: Session, body: dict[str, Any], deadline: f
     errors: list[ApiError] = []
 
     async def send_stop(endpoint: str) -> None:
-        try:
-            results.append(
-                await session.client.send_request("POST", "/v1/stops", body=body, endpoint=endpoint)
-            )
-        except ApiError as error:
-            errors.append(error)
+        while True:
+            try:
+                results.append(
+                    await session.client.send_request("POST", "/v1/stops", body=body, endpoint=endpoint)
+                )
+                return
+            except ApiError as error:
+                if error.status or results or errors or event_loop.time() >= deadline:
+                    errors.append(error)
+                    return
+            await asyncio.sleep(_POLL_SECONDS)
 
     event_loop = asyncio.get_running_loop()
     endpoints = {asyncio.create_task(send_stop(x)): x for x in session.client.endpoints}
