@@ -7,7 +7,7 @@ One machine of 32 cores holds neither 150,000 connections with their plants nor 
 1. Do 150,000 changing loops run two rounds in real time on eight nodes while one is cut off? How much of the rest do analyses and planning take, and how large is a node?
 2. How many analyses a second do five nodes save, and twenty? What does one node at half speed cost?
 
-Each figure is from one run with 100 readers, on virtual machines of 8 cores with etcd 3.4.23. Other guests took 1% to 32% of a node's time, mostly about 5%. No run was scored.
+Each figure is from one run with 100 readers, on virtual machines of 8 cores with etcd 3.4.23. Other guests took 1% to 32% of a node's time, mostly about 5%. Only the last run was scored.
 
 ## 150,000 loops in real time
 
@@ -92,7 +92,22 @@ So each worker now spaces its analyses once a grant has used 15% of its window. 
 The median grant stayed at 50 to 60 ms. A fifth of the throughput bought four fifths of the voids. In real time the threshold is 4.5 s, which only the burst above came near.
 We tried one setting. The remaining voids come with stalls of 1 to 2 s in the store.
 
-### What remains
+## 40,000 changing loops through three faults
+
+The third run above went on for 22 plant hours, or 33 minutes, without the throttle. One node lost power, one was cut off for 45 s, and one was paused for 30 s.
+We then cancelled it, with 38% of the pairs decided, 26% of the experiments void and 164,000 loop-hours held. `vantra scenario score` gave:
+
+| | |
+| --- | --- |
+| Overlapping pushes, stale tokens, contaminated verdicts, holds over their cap | None |
+| Couplings saved; false | 325; 0 |
+| Couplings saved as uncoupled | 19, all of 2.0 to 2.4 noise units at a `min_effect` of 2 |
+| Fleet changes | 4,858 applied, and **361 that were due were not**, which we did not trace |
+| Until a change was in force, median; longest | 1 s; **16 s** of real time |
+
+The other violations were the open pairs. **Cancelling took 13 minutes**, because the leader alone closes the pairs of 40,000 receivers on one core.
+
+## What remains
 
 - **Rounds align again under a backlog.** With churn, the eight partitions finished in clusters, and the detector was idle for a quarter of each cycle. Analyses are served in the order of their arrival, so all rounds wait for the end of the queue.
 - A sweep of 40,000 loops at speed 40 needs more than five nodes, or a lower speed, to keep its voids near 1%.

@@ -105,4 +105,7 @@ The limit is the fair bound, about 1,100 loop-hours and 10.5 hours for such flee
 | **Total** | **2,727** | **3,108** | **3,209** |
 | Hour by which half of the pairs had their verdict; 90%; 99%; all | 4.2; 9.5; 18.4; 30.3 | 5.7; 11.7; 24.2; 34.5 | 5.8; 11.6; 21.4; 33.7 |
 
+With `--churn 0.01`, seed 80201 cost 2,730 loop-hours in 32.8 hours. Seed 80202 with `--churn 0.01 --faults` cost 3,490 in **60 hours**, with 398 faults and no violation.
+It has no control with faults alone.
+
 Two thirds of the duration is still the tail. Bystanders that cannot align to a lagged response, and sizing for which everyone holds, are what separates the two costlier fleets from the target.
