@@ -64,7 +64,8 @@ async def test_chunks_are_in_the_group_of_their_record(control, groups):
     assert (await load_chunked(store, key)).value == value
     assert [x.revision > 1 for x in groups].count(True) == 1
     await store.commit([], list_chunked_deletes(key))
-    assert all(x.key.startswith(FENCE_PREFIX) for y in groups for x in (await y.get_range("")).entries)
+    keys = [x.key for group in groups for x in (await group.get_range("")).entries]
+    assert all(x.startswith(FENCE_PREFIX) for x in keys)
 
 
 async def test_requests_that_need_one_revision_of_several_stores_are_refused(control, groups):
