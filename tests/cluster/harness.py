@@ -14,7 +14,7 @@ from vantra.cluster.etcd.admin import MemberClient
 from vantra.cluster.etcd.binary import locate_etcd
 from vantra.cluster.etcd.member_disk import MemberDisk
 from vantra.cluster.initialization import initialize_cluster
-from vantra.cluster.local import allocate_addresses
+from vantra.cluster.local import allocate_addresses, allocate_group
 from vantra.cluster.process import ManagedProcess
 from vantra.store.etcd import EtcdStore
 from vantra.store.etcd_gateway import EtcdGateway
@@ -57,6 +57,12 @@ class NodeCluster:
         store = EtcdStore(endpoints, self.configs[0].create_etcd_context())
         self.resources.push_async_callback(store.close)
         return store
+
+    def open_groups(self):
+        stores = self.configs[0].open_group_stores(self.open_store(self.configs[0].etcd_endpoints))
+        for store in stores:
+            self.resources.push_async_callback(store.close)
+        return stores
 
     def start_nodes(self, *indices, options=(), worker_count=0):
         for index in indices:
@@ -133,12 +139,16 @@ class NodeCluster:
 
 
 @asynccontextmanager
-async def create_node_cluster(directory, node_count=3, **settings):
+async def create_node_cluster(directory, node_count=3, group_layout=(), **settings):
+    """`group_layout` has each data group's node indexes. The control etcd has the first `node_count`."""
     async with AsyncExitStack() as resources:
-        nodes = allocate_addresses(node_count, resources)
-        configs = initialize_cluster(
-            directory, ClusterConfig(id=secrets.token_hex(8), nodes=nodes, **settings)
-        )
+        nodes = allocate_addresses(max([node_count, *(max(x) + 1 for x in group_layout)]), resources)
+        if group_layout:
+            settings["data_groups"] = tuple(
+                allocate_group([nodes[x] for x in y], resources) for y in group_layout
+            )
+        cluster_config = ClusterConfig(id=secrets.token_hex(8), nodes=nodes[:node_count], **settings)
+        configs = initialize_cluster(directory, cluster_config, other_nodes=nodes[node_count:])
         cluster = NodeCluster(configs, resources)
         try:
             yield cluster
@@ -147,7 +157,8 @@ async def create_node_cluster(directory, node_count=3, **settings):
             for index in cluster.processes:
                 print(f"node-{index}:\n{cluster.read_log(index)[-3000:]}", file=sys.stderr)
             for config in configs:
-                MemberDisk(config).shutdown_record_path.unlink(missing_ok=True)
+                for member in config.local_members:
+                    MemberDisk(member).shutdown_record_path.unlink(missing_ok=True)
                 shutil.rmtree(config.data_directory, ignore_errors=True)
 
 

@@ -2,7 +2,12 @@
 
 import json
 import logging
+from collections.abc import Mapping
+from contextvars import ContextVar
 from datetime import UTC, datetime
+
+# Further fields of the records that the current task, and the tasks that it starts, write.
+TASK_LOG_FIELDS: ContextVar[Mapping[str, object]] = ContextVar("TASK_LOG_FIELDS")
 
 _STANDARD_ATTRIBUTES = frozenset(vars(logging.makeLogRecord({}))) | {"message", "asctime"}
 
@@ -20,6 +25,7 @@ class JsonFormatter(logging.Formatter):
             "level": record.levelname.lower(),
             "logger": record.name,
             **self._fields,
+            **TASK_LOG_FIELDS.get({}),
             "message": record.getMessage(),
             **{name: value for name, value in vars(record).items() if name not in _STANDARD_ATTRIBUTES},
         }

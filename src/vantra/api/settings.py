@@ -52,6 +52,8 @@ class ServerSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     state_directory: str
     etcd_endpoints: tuple[str, ...]
     has_etcd_member: bool = False  # Whether the first endpoint is this node's own member.
+    data_group_endpoints: tuple[tuple[str, ...], ...] = ()  # By group. They also use `etcd_tls`.
+    local_group_indexes: tuple[int, ...] = ()  # The groups whose first endpoint is this node's own member.
     store_marker_file: str | None = None  # The worker does not use the store until this file exists.
     etcd_tls: TlsFiles | None = None
     etcd_progress_seconds: float = 600.0  # etcd's interval between progress notifications.

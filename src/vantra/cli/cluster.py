@@ -43,10 +43,21 @@ def run_init(
         typer.Option("--alias", help="Another name in every certificate, such as a load balancer's."),
     ] = None,
     port: Annotated[int, typer.Option(help="The API port. A node also uses the next 3 ports.")] = 7400,
+    data_groups: Annotated[
+        int, typer.Option(min=0, max=32, help="Further etcd clusters for the results of a large fleet.")
+    ] = 0,
+    etcd_members: Annotated[
+        int | None,
+        typer.Option(
+            min=1,
+            help="The members of each etcd. The first hosts run the control etcd.",
+            show_default="every host, or 3 with --data-groups",
+        ),
+    ] = None,
     fleet: Annotated[
         Path | None, typer.Option(help="Issue a credential for each loop of this fleet.")
     ] = None,
-    quota_mib: Annotated[int, typer.Option(min=16, help="The size limit of etcd's database.")] = 8192,
+    quota_mib: Annotated[int, typer.Option(min=16, help="The size limit of each etcd's database.")] = 8192,
     speed: Annotated[float, typer.Option(help="Plant seconds per second. For simulated plants only.")] = 1.0,
     authority: Annotated[
         Path | None, typer.Option(help="Reuse the keys in an earlier cluster's authority directory.")
@@ -69,6 +80,7 @@ def run_init(
     from vantra.api.settings import AlertmanagerSettings, TlsFiles
     from vantra.cluster.config import ClusterConfig, ExternalEtcd
     from vantra.cluster.initialization import initialize_cluster, parse_addresses, read_cluster_id
+    from vantra.cluster.member_layout import assign_data_groups, select_member_count
     from vantra.fleet.loading import load_fleet
 
     tls_paths = [str(path) for path in (etcd_ca_file, etcd_certificate_file, etcd_key_file) if path]
@@ -76,11 +88,16 @@ def run_init(
         raise CommandError(
             "--etcd-ca-file, --etcd-certificate-file and --etcd-key-file need each other and --etcd-endpoint"
         )
+    if etcd_endpoints and (data_groups or etcd_members):
+        raise CommandError("--data-groups and --etcd-members cannot be combined with --etcd-endpoint")
     etcd_tls = TlsFiles(*tls_paths) if tls_paths else None
     with _convert_errors(ValueError):
+        nodes = parse_addresses(hosts or ["127.0.0.1"] * 3, port)
+        member_count = select_member_count(len(nodes), data_groups, etcd_members)
         cluster = ClusterConfig(
             id=read_cluster_id(authority) if authority else secrets.token_hex(8),
-            nodes=parse_addresses(hosts or ["127.0.0.1"] * 3, port),
+            nodes=nodes[:member_count],
+            data_groups=assign_data_groups(nodes, member_count, data_groups) or UNSET,
             speed=speed,
             quota_bytes=quota_mib * 1024**2,
             external_etcd=ExternalEtcd(tuple(etcd_endpoints), etcd_tls) if etcd_endpoints else None,
@@ -88,11 +105,19 @@ def run_init(
         )
         loop_ids = [loop.id for loop in load_fleet(fleet).loops] if fleet else []
         initialize_cluster(
-            directory, cluster, loop_ids=loop_ids, authority_directory=authority, host_aliases=aliases or ()
+            directory,
+            cluster,
+            loop_ids=loop_ids,
+            authority_directory=authority,
+            host_aliases=aliases or (),
+            other_nodes=nodes[member_count:],
         )
     print("Copy each node's directory to its host, and start all of them:")
-    for node in cluster.nodes:
+    for node in nodes:
         print(f"  vantra node {shlex.quote(str(directory / node.name))}  # {cluster.format_api_url(node)}")
+    for index, group in enumerate(cluster.groups):
+        members = (f"{x.name} (ports {x.etcd_client_port} to {x.recovery_port})" for x in group.members)
+        print(f"Data group {index}: {', '.join(members)}")
     print(f"Configure the CLI:\n  . {shlex.quote(str(directory.absolute() / 'client/operator.env'))}")
     if loop_ids:
         print(f"Credentials of {len(loop_ids)} loops: {directory / 'client/loop-credentials.json'}")
@@ -127,7 +152,7 @@ def run_node(
         ),
     ] = False,
 ) -> None:
-    """Run a coordinator node and its etcd member."""
+    """Run a coordinator node and its etcd members."""
     import asyncio
 
     from vantra.api.logs import configure_logging

@@ -84,7 +84,8 @@ def create_member_process(
         environment["ETCD_UNSUPPORTED_ARCH"] = "arm64"
     environment.update(extra_environment or {})
     command = [str(executable), *(f"--{name}={value}" for name, value in options.items())]
-    return ManagedProcess(f"{config.name}.etcd", command, environment=environment, log_path=log_path)
+    name = f"{config.name}.etcd" + ("" if config.group_index is None else f"-group-{config.group_index}")
+    return ManagedProcess(name, command, environment=environment, log_path=log_path)
 
 
 def create_worker_process(
@@ -101,6 +102,8 @@ def create_worker_process(
         state_directory=str(config.data_directory / "state"),
         etcd_endpoints=config.etcd_endpoints,
         has_etcd_member=config.has_etcd_member,
+        data_group_endpoints=tuple(group.etcd_endpoints for group in config.groups),
+        local_group_indexes=tuple(x.group_index for x in config.local_members if x.group_index is not None),
         etcd_tls=config.etcd_tls,
         etcd_progress_seconds=DEFAULT_PROGRESS_SECONDS if config.cluster.external_etcd else PROGRESS_SECONDS,
         tls=config.tls if config.cluster.has_api_tls else None,

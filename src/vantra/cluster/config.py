@@ -7,12 +7,15 @@ from pathlib import Path
 from typing import Annotated, Literal
 
 import msgspec
+from msgspec.structs import replace
 
 from vantra.agent.endpoints import is_loopback_host
 from vantra.api.settings import AlertmanagerSettings, TlsFiles
 from vantra.cluster.errors import ClusterError
 from vantra.documents.loading import load_document
 from vantra.store.etcd import EtcdStore
+from vantra.store.group_identity import open_group_stores
+from vantra.store.interface import Store
 
 CONFIG_FILE = "node.json"
 CA_FILE = "ca.pem"
@@ -23,6 +26,7 @@ SIGNING_KEY_FILE = "signing.key"
 DEFAULT_QUOTA_BYTES = 8 * 1024**3
 MAX_SPEED = 10_000
 MEMBER_COUNTS = (1, 3, 5, 7)
+MAX_DATA_GROUP_COUNT = 32
 
 Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
 
@@ -48,6 +52,17 @@ class NodeAddress(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return self.format_url(self.etcd_peer_port)
 
 
+class DataGroup(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """An etcd beside the control etcd. A member has its node's name, host and API port."""
+
+    members: tuple[NodeAddress, ...]
+
+    def __post_init__(self) -> None:
+        names = [member.name for member in self.members]
+        if len(names) not in MEMBER_COUNTS or len(set(names)) != len(names):
+            raise ValueError(f"a data group needs one of {MEMBER_COUNTS} distinct members, got {names}")
+
+
 class ExternalEtcd(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     endpoints: Annotated[tuple[str, ...], msgspec.Meta(min_length=1)]
     tls: TlsFiles | None = None  # Relative paths start at the configuration directory.
@@ -67,6 +82,7 @@ class ClusterConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     quota_bytes: Annotated[int, msgspec.Meta(ge=1024**2)] = DEFAULT_QUOTA_BYTES
     external_etcd: ExternalEtcd | None = None
     alertmanager: AlertmanagerSettings | msgspec.UnsetType = msgspec.UNSET
+    data_groups: tuple[DataGroup, ...] | msgspec.UnsetType = msgspec.UNSET
 
     def __post_init__(self) -> None:
         if not 0 < self.speed <= MAX_SPEED:
@@ -74,8 +90,23 @@ class ClusterConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
         if self.external_etcd is None and len(self.nodes) not in MEMBER_COUNTS:
             raise ValueError(
                 f"the number of hosts must be one of {MEMBER_COUNTS}, got {len(self.nodes)}; "
-                "add further hosts with `vantra nodes add`"
+                "choose the number of etcd members with --etcd-members"
             )
+        if self.groups and self.external_etcd:
+            raise ValueError("data groups need a control etcd that the nodes run, not an existing one")
+        if len(self.groups) > MAX_DATA_GROUP_COUNT:
+            raise ValueError(
+                f"at most {MAX_DATA_GROUP_COUNT} data groups are allowed, got {len(self.groups)}"
+            )
+
+    @property
+    def groups(self) -> tuple[DataGroup, ...]:
+        return () if self.data_groups is msgspec.UNSET else self.data_groups
+
+    @property
+    def members(self) -> list[NodeAddress]:
+        """Of the control etcd and of every data group."""
+        return [*self.nodes, *(member for group in self.groups for member in group.members)]
 
     @property
     def has_api_tls(self) -> bool:
@@ -109,6 +140,7 @@ class NodeConfig(msgspec.Struct, frozen=True):
     directory: Path
     data_directory: Path
     settings: NodeSettings
+    group_index: int | None = None  # Set by `select_group`.
 
     @property
     def name(self) -> str:
@@ -120,12 +152,38 @@ class NodeConfig(msgspec.Struct, frozen=True):
 
     @property
     def is_coordinator_only(self) -> bool:
-        """Whether the node is from `vantra nodes add`. It is then not one of `cluster.nodes`."""
+        """Whether the node is not one of `cluster.nodes`. It may still have members of data groups."""
         return self.settings.address is not msgspec.UNSET
 
     @property
     def has_etcd_member(self) -> bool:
         return self.cluster.external_etcd is None and not self.is_coordinator_only
+
+    @property
+    def groups(self) -> list["NodeConfig"]:
+        return [self.select_group(index) for index in range(len(self.cluster.groups))]
+
+    @property
+    def local_members(self) -> list["NodeConfig"]:
+        """The configuration of each etcd in which this node has a member, the control etcd's first."""
+        return [config for config in (self, *self.groups) if config.has_etcd_member]
+
+    @property
+    def etcd_name(self) -> str:
+        return "the control etcd" if self.group_index is None else f"data group {self.group_index}"
+
+    def select_group(self, index: int) -> "NodeConfig":
+        """Return this node's configuration as if the data group were the cluster's only etcd.
+
+        So everything that supervises, compacts or reads the control etcd applies to the group unchanged.
+        """
+        members, name = self.cluster.groups[index].members, f"group-{index}"
+        cluster = replace(
+            self.cluster, id=f"{self.cluster.id}-{name}", nodes=members, data_groups=msgspec.UNSET
+        )
+        address = msgspec.UNSET if any(x.name == self.name for x in members) else self.address
+        settings = replace(self.settings, address=address, cluster=cluster)
+        return NodeConfig(self.directory, self.data_directory / name, settings, index)
 
     @property
     def address(self) -> NodeAddress:
@@ -192,6 +250,10 @@ class NodeConfig(msgspec.Struct, frozen=True):
 
     def open_store(self) -> EtcdStore:
         return EtcdStore(self.etcd_endpoints, self.create_etcd_context())
+
+    def open_group_stores(self, control: Store) -> list[EtcdStore]:
+        endpoints = [group.etcd_endpoints for group in self.groups]
+        return open_group_stores(control, endpoints, self.create_etcd_context())
 
 
 def load_node_config(directory: Path, data_directory: Path | None = None) -> NodeConfig:

@@ -83,11 +83,16 @@ def initialize_cluster(
     loop_ids: Sequence[str] = (),
     authority_directory: Path | None = None,
     host_aliases: Sequence[str] = (),
+    other_nodes: Sequence[NodeAddress] = (),
 ) -> list[NodeConfig]:
     """Fill the empty `directory`.
 
     `authority_directory` supplies an earlier cluster's keys. Every certificate also covers `host_aliases`.
+    `other_nodes` have no member of the control etcd.
     """
+    nodes = [*cluster.nodes, *other_nodes]
+    for node in other_nodes:
+        validate_host_scope(node, cluster)
     directory = directory.resolve()
     if directory.exists() and any(directory.iterdir()):
         raise ClusterError(f"directory {directory} is not empty; its keys and data are never overwritten")
@@ -97,7 +102,8 @@ def initialize_cluster(
     else:
         authority, signing_key = create_authority(cluster.id), generate_signing_key()
     common_files = {CA_FILE: authority.certificate_pem, SIGNING_KEY_FILE: f"{signing_key}\n".encode()}
-    client_files = _render_client_files(directory / CLIENT_DIRECTORY, cluster, signing_key, loop_ids)
+    urls = [cluster.format_api_url(node) for node in nodes]
+    client_files = _render_client_files(directory / CLIENT_DIRECTORY, urls, signing_key, loop_ids)
     contents = {
         AUTHORITY_DIRECTORY: common_files | {CA_KEY_FILE: authority.key_pem},
         CLIENT_DIRECTORY: client_files | {CA_FILE: authority.certificate_pem},
@@ -109,7 +115,7 @@ def initialize_cluster(
                 common_files[name] = Path(path).read_bytes()
             copied = ExternalEtcd(external.endpoints, TlsFiles(*EXTERNAL_TLS_FILES))
             cluster = msgspec.structs.replace(cluster, external_etcd=copied)
-    for node in cluster.nodes:
+    for node in nodes:
         key_pair = issue_node_certificate(authority, node.name, [node.host, *host_aliases])
         contents[node.name] = common_files | render_node_files(node, cluster, key_pair)
 
@@ -122,7 +128,16 @@ def initialize_cluster(
         for name in contents:
             Path(staging_directory, name).rename(directory / name)
     write_atomically(directory / ".gitignore", b"*\n")
-    return [load_node_config(directory / node.name) for node in cluster.nodes]
+    return [load_node_config(directory / node.name) for node in nodes]
+
+
+def validate_host_scope(node: NodeAddress, cluster: ClusterConfig) -> None:
+    """`cluster.nodes` decide whether the API has TLS."""
+    if is_loopback_host(node.host) == cluster.has_api_tls:
+        raise ClusterError(
+            f"host {node.host!r} must {'not ' * cluster.has_api_tls}be a loopback address, "
+            f"like {cluster.nodes[0].host!r} of {cluster.nodes[0].name}"
+        )
 
 
 def render_node_files(node: NodeAddress, cluster: ClusterConfig, key_pair: KeyPair) -> dict[str, bytes]:
@@ -140,12 +155,12 @@ def render_node_files(node: NodeAddress, cluster: ClusterConfig, key_pair: KeyPa
 
 
 def _render_client_files(
-    directory: Path, cluster: ClusterConfig, signing_key: str, loop_ids: Sequence[str]
+    directory: Path, urls: Sequence[str], signing_key: str, loop_ids: Sequence[str]
 ) -> dict[str, bytes]:
     files = {}
     for role in (Role.OPERATOR, Role.READER):
         variables = {
-            "VANTRA_ENDPOINTS": ",".join(map(cluster.format_api_url, cluster.nodes)),
+            "VANTRA_ENDPOINTS": ",".join(urls),
             "VANTRA_CREDENTIAL_FILE": str(directory / f"{role}.credential"),
             "VANTRA_CA_FILE": str(directory / CA_FILE),
         }

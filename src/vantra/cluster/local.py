@@ -1,9 +1,10 @@
 """A cluster of real processes on loopback, for demonstrations and tests."""
 
 import asyncio
+import itertools
 import secrets
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import AsyncExitStack, suppress
 from pathlib import Path
 from typing import Self
@@ -13,16 +14,18 @@ import msgspec
 
 from vantra.api.credentials import Role, issue_credential
 from vantra.cluster.children import compile_kernels, create_member_process, create_worker_process
-from vantra.cluster.config import ClusterConfig, NodeAddress, NodeConfig
+from vantra.cluster.config import ClusterConfig, DataGroup, NodeAddress, NodeConfig
 from vantra.cluster.errors import ClusterError
 from vantra.cluster.etcd.binary import locate_etcd
 from vantra.cluster.etcd.compaction import compact_periodically
 from vantra.cluster.etcd.peer_proxy import PROXIED_HOST, get_proxy_environment, start_peer_proxy
+from vantra.cluster.group_setup import bind_groups
 from vantra.cluster.initialization import PORTS_PER_NODE, initialize_cluster
 from vantra.cluster.process import POLL_SECONDS, ManagedProcess, reserve_port
 from vantra.coordinator.membership.election import CoordinatorRole
 from vantra.store.etcd import EtcdStore
-from vantra.store.interface import StoreError
+from vantra.store.format import FORMAT_KEY
+from vantra.store.interface import Compare, StoreError
 
 START_TIMEOUT_SECONDS = 120.0
 CLIENT_NAME = "client"
@@ -62,6 +65,7 @@ class LocalCluster:
     (`node-0.etcd`) and `CLIENT_NAME`. With `worker_count` 0, only etcd runs. A killed process stays down
     until its `start` is called. A member restarts on its disk as it is: recovery from a replaced disk
     needs `vantra node`. With `has_planners`, each node also has a planner process, as on 4 cores or more.
+    Each of the `data_group_count` groups has a member on every node, whose links are not routed.
     """
 
     def __init__(
@@ -72,11 +76,13 @@ class LocalCluster:
         node_count: int = 3,
         worker_count: int = 1,
         has_planners: bool = False,
+        data_group_count: int = 0,
         route_link: LinkRouter | None = None,
     ) -> None:
         self.directory = directory
         self.configs: list[NodeConfig] = []
         self.members: list[ManagedProcess] = []
+        self.group_members: list[list[ManagedProcess]] = []  # By group, then by node.
         self.coordinators: list[LocalCoordinator] = []
         self.endpoints: list[str] = []  # Through `route_link`.
         self.direct_endpoints: list[str] = []
@@ -85,14 +91,17 @@ class LocalCluster:
         self._speed = speed
         self._node_count = node_count
         self._worker_count = worker_count
+        self._data_group_count = data_group_count
         self._roles = [CoordinatorRole.SERVER if has_planners else CoordinatorRole.COMBINED] * worker_count
         self._roles += [CoordinatorRole.PLANNER] * has_planners
         self._route_link = route_link
+        self._are_groups_bound = False
         self._resources = AsyncExitStack()
 
     @property
     def processes(self) -> list[ManagedProcess]:
-        return [*(worker for node in self.coordinators for worker in node.workers), *self.members]
+        workers = (worker for node in self.coordinators for worker in node.workers)
+        return [*workers, *self.members, *itertools.chain(*self.group_members)]
 
     def issue_credential(self, role: Role, subject: str) -> str:
         return issue_credential(self.signing_key, role, subject)
@@ -103,19 +112,27 @@ class LocalCluster:
         self._resources.push_async_callback(store.close)
         return store
 
+    def open_group_stores(self, node_index: int = 0) -> list[EtcdStore]:
+        """Return the data groups' stores, which are closed with the cluster."""
+        stores = self.configs[node_index].open_group_stores(self.open_store(node_index))
+        for store in stores:
+            self._resources.push_async_callback(store.close)
+        return stores
+
     async def __aenter__(self) -> Self:
         try:
             await self._create_processes()
-            for member in self.members:
+            for member in itertools.chain(self.members, *self.group_members):
                 member.start()
             if self._worker_count * self._node_count > 1:
                 await compile_kernels(self.directory / "compilation.log")
             for coordinator in self.coordinators:
                 coordinator.start()
             await self.wait_until_ready()
-            compaction = asyncio.create_task(compact_periodically(self.configs[0]))
-            self._resources.push_async_callback(asyncio.wait, [compaction])
-            self._resources.callback(compaction.cancel)
+            for config in self.configs[0].local_members:
+                compaction = asyncio.create_task(compact_periodically(config))
+                self._resources.push_async_callback(asyncio.wait, [compaction])
+                self._resources.callback(compaction.cancel)
         except BaseException:
             await self.__aexit__()
             raise
@@ -136,6 +153,9 @@ class LocalCluster:
                     self._check_processes()
                     with suppress(StoreError, aiohttp.ClientError):
                         await store.get("ready")
+                        if not self._are_groups_bound:
+                            await bind_groups(self.configs[0], store, Compare(FORMAT_KEY, 0))
+                            self._are_groups_bound = True
                         for endpoint in self.direct_endpoints if self._worker_count else ():
                             async with session.get(f"{endpoint}/readyz") as response:
                                 response.raise_for_status()
@@ -157,7 +177,10 @@ class LocalCluster:
     async def _create_processes(self) -> None:
         executable = await asyncio.to_thread(locate_etcd)
         nodes = allocate_addresses(self._node_count, self._resources)
-        cluster = ClusterConfig(id=secrets.token_hex(8), nodes=nodes, speed=self._speed)
+        groups = tuple(allocate_group(nodes, self._resources) for _ in range(self._data_group_count))
+        cluster = ClusterConfig(
+            id=secrets.token_hex(8), nodes=nodes, speed=self._speed, data_groups=groups or msgspec.UNSET
+        )
         self.configs = initialize_cluster(self.directory, cluster, host_aliases=[PROXIED_HOST])
         self.signing_key = self.configs[0].read_signing_key()
         self.operator_credential = self.issue_credential(Role.OPERATOR, "operator")
@@ -167,6 +190,19 @@ class LocalCluster:
             (config.data_directory / "state").mkdir(parents=True)
             self.members.append(await self._create_member(config, executable))
             self.coordinators.append(self._create_coordinator(config))
+        for index in range(self._data_group_count):
+            members = [config.select_group(index) for config in self.configs]
+            self.group_members.append(
+                [
+                    create_member_process(
+                        x,
+                        executable,
+                        x.data_directory / "etcd-0",
+                        log_path=x.directory / f"group-{index}.log",
+                    )
+                    for x in members
+                ]
+            )
 
     async def _create_member(self, config: NodeConfig, executable: Path) -> ManagedProcess:
         peer_urls = environment = None
@@ -218,6 +254,14 @@ class LocalCluster:
 
     def _route_port(self, source: str, target: str, port: int) -> int:
         return self._route_link(source, target, port) if self._route_link else port
+
+
+def allocate_group(nodes: Sequence[NodeAddress], resources: AsyncExitStack) -> DataGroup:
+    """Return a group with a member on each of the loopback `nodes`."""
+    pairs = zip(nodes, allocate_addresses(len(nodes), resources), strict=True)
+    return DataGroup(
+        tuple(msgspec.structs.replace(x, name=node.name, api_port=node.api_port) for node, x in pairs)
+    )
 
 
 def allocate_addresses(node_count: int, resources: AsyncExitStack) -> tuple[NodeAddress, ...]:

@@ -1,4 +1,4 @@
-"""`vantra node`: supervise the API workers and the etcd member of one machine."""
+"""`vantra node`: supervise the API workers and the etcd members of one machine."""
 
 import asyncio
 import logging
@@ -7,9 +7,11 @@ import time
 from collections.abc import Callable, Collection, Coroutine
 from contextlib import AsyncExitStack, suppress
 from functools import partial
+from pathlib import Path
 from typing import Any
 
 from vantra.agent.endpoints import create_ssl_context
+from vantra.api.logs import TASK_LOG_FIELDS
 from vantra.cluster.backup import StoreNotEmptyError, load_backup
 from vantra.cluster.cache import configure_cache_directory
 from vantra.cluster.children import create_worker_process
@@ -26,6 +28,7 @@ from vantra.cluster.etcd.member import MemberSupervisor
 from vantra.cluster.etcd.member_disk import MemberDisk, lock_data_directory
 from vantra.cluster.etcd.recovery_rules import MemberState, NodeReport
 from vantra.cluster.etcd.reports import ReportExchange
+from vantra.cluster.group_setup import bind_groups, check_group_count, monitor_group_count
 from vantra.cluster.joining import maintain_registration
 from vantra.cluster.key_rotation import NodeKey
 from vantra.cluster.process import ManagedProcess
@@ -34,8 +37,8 @@ from vantra.cluster.store_format import initialize_format, needs_migration, read
 from vantra.cluster.upgrade import StoreUpgrade
 from vantra.coordinator.membership.election import CoordinatorRole
 from vantra.files import write_atomically
-from vantra.store.format import FORMAT_VALUE
-from vantra.store.interface import Store, StoreError
+from vantra.store.format import FORMAT_KEY, FORMAT_VALUE
+from vantra.store.interface import Compare, Store, StoreError
 
 # While it exists, workers use the store before the node has checked its format.
 INITIALIZED_FILE = f"initialized-{FORMAT_VALUE.decode()}"
@@ -56,7 +59,7 @@ async def run_node(
     config: NodeConfig, worker_count: int | None, lost_names: Collection[str], is_new_key: bool = False
 ) -> None:
     """Run until SIGTERM or SIGINT."""
-    peer_names = [peer.name for peer in config.peers]
+    peer_names = sorted({x.name for x in config.cluster.members} - {config.name})
     for name in lost_names:
         if name not in peer_names:
             raise ClusterError(f"--assume-lost must name one of the other nodes {peer_names}, got {name!r}")
@@ -75,11 +78,11 @@ async def run_node(
         async with AsyncExitStack() as resources, asyncio.TaskGroup() as group:
             resources.enter_context(lock_data_directory(config.data_directory))
             await _check_ports(config, worker_count)
-            executable = locate_etcd(config.data_directory) if config.has_etcd_member else None
+            executable = locate_etcd(config.data_directory) if config.local_members else None
             configure_cache_directory(config.data_directory)
             tasks = [] if config.is_coordinator_only else [group.create_task(compact_periodically(config))]
             exchange, report = None, NodeReport()
-            if executable:
+            if executable and config.has_etcd_member:
                 report.has_pending_restore = get_staged_backup_path(config).exists()
                 exchange = await resources.enter_async_context(ReportExchange(config, report))
                 supervisor = MemberSupervisor(config, executable, exchange, lost_names)
@@ -89,6 +92,10 @@ async def run_node(
             else:
                 tasks.append(group.create_task(check_member_versions(config)))
                 tasks.append(group.create_task(monitor_restored_hosts(config, report)))
+            if executable and config.groups:
+                tasks.append(group.create_task(_run_group_members(config, executable, lost_names)))
+            if config.cluster.external_etcd is None:
+                tasks.append(group.create_task(monitor_group_count(config)))
             tasks.append(group.create_task(_keep_reserve(config, exchange.local if exchange else None)))
             is_initialized, key = asyncio.Event(), NodeKey(config, is_new_key)
             tasks.append(group.create_task(_prepare_store(config, exchange, lost_names, key, is_initialized)))
@@ -107,11 +114,12 @@ async def run_node(
 
 async def _check_ports(config: NodeConfig, worker_count: int) -> None:
     """Fail now, because a child that cannot bind its port would be restarted indefinitely."""
-    names = ["api_port"] if worker_count else []
-    if config.has_etcd_member:
-        names += ["etcd_client_port", "etcd_peer_port", "recovery_port"]
-    for name in names:
-        port = getattr(config.address, name)
+    ports = {"api_port": config.address.api_port} if worker_count else {}
+    for member in config.local_members:
+        suffix = "" if member is config else f" of {member.etcd_name}"
+        for name in ("etcd_client_port", "etcd_peer_port", "recovery_port"):
+            ports[name + suffix] = getattr(member.address, name)
+    for name, port in ports.items():
         try:
             server = await asyncio.get_running_loop().create_server(
                 asyncio.Protocol, config.bind_host, port, start_serving=False
@@ -119,6 +127,35 @@ async def _check_ports(config: NodeConfig, worker_count: int) -> None:
         except OSError as error:
             raise ClusterError(f"{name} is {port}: {error.strerror}") from error
         server.close()
+
+
+async def _run_group_members(config: NodeConfig, executable: Path, lost_names: Collection[str]) -> None:
+    async def run_member(member: NodeConfig) -> None:
+        TASK_LOG_FIELDS.set({"data_group": member.group_index})
+        member.data_directory.mkdir(mode=0o700, exist_ok=True)
+        async with ReportExchange(member, NodeReport()) as exchange:
+            supervisor = MemberSupervisor(member, executable, exchange, lost_names)
+            await _run_together(
+                supervisor.run(), compact_periodically(member), _keep_reserve(member, exchange.local)
+            )
+
+    await _run_together(*(run_member(member) for member in config.groups if member.has_etcd_member))
+
+
+async def _run_together(*jobs: Coroutine[Any, Any, None]) -> None:
+    """Raise the first error itself, because `run_node` reports only a flat group of errors."""
+    try:
+        async with asyncio.TaskGroup() as group:
+            for job in jobs:
+                group.create_task(job)
+    except ExceptionGroup as errors:
+        raise errors.exceptions[0] from errors
+
+
+def _get_marker_path(config: NodeConfig) -> Path:
+    """The marker of one number of data groups does not let workers use the store with another."""
+    suffix = f"-groups-{len(config.groups)}" if config.groups else ""
+    return config.data_directory / (INITIALIZED_FILE + suffix)
 
 
 async def _prepare_store(
@@ -129,7 +166,7 @@ async def _prepare_store(
     is_initialized: asyncio.Event,
 ) -> None:
     """Initialize, restore or migrate the store, and set `is_initialized` once workers may use it."""
-    marker_path = config.data_directory / INITIALIZED_FILE
+    marker_path = _get_marker_path(config)
     staged_path = get_staged_backup_path(config)
     earlier_marker_path = config.data_directory / EARLIER_INITIALIZED_FILE
     if staged_path.exists() or earlier_marker_path.exists():
@@ -137,15 +174,17 @@ async def _prepare_store(
         earlier_marker_path.unlink(missing_ok=True)
     elif marker_path.exists():
         is_initialized.set()
-    store = config.open_store()
+    store, last_error = config.open_store(), ""
     try:
         while True:
+            is_binding = False
             try:
                 if exchange and staged_path.exists():
                     await _load_staged_backup(config, store)
                     exchange.local.has_pending_restore = False
                 stored_format = await read_format(store)
                 if stored_format == FORMAT_VALUE:
+                    await check_group_count(config, store)
                     await key.check_key(store)
                     break
                 if config.is_coordinator_only and not is_initialized.is_set():
@@ -155,6 +194,7 @@ async def _prepare_store(
                     if is_initialized.is_set():  # Its workers are already using the store.
                         marker_path.unlink()
                         raise ClusterError("an earlier release has restored the store; start this node again")
+                    await check_group_count(config, store)
                     await key.check_key(store)
                     peer_names = [peer.name for peer in config.peers if peer.name not in lost_names]
                     await StoreUpgrade(store, config.name, peer_names).run()
@@ -170,11 +210,14 @@ async def _prepare_store(
                     for name, report in reports.items()
                 )
                 if stored_format is None and is_allowed:
+                    is_binding = bool(config.groups)
+                    await bind_groups(config, store, Compare(FORMAT_KEY, 0))
                     await initialize_format(store)
                     continue
             except StoreError as error:
-                if exchange is None or staged_path.exists():  # Otherwise the member's supervisor logs why.
-                    logger.warning("waiting for the store: %s", error)
+                # Otherwise the member's supervisor logs why.
+                if (exchange is None or staged_path.exists() or is_binding) and str(error) != last_error:
+                    logger.warning("waiting for the store: %s", last_error := str(error))
             await asyncio.sleep(POLL_SECONDS)
         if not is_initialized.is_set():
             write_atomically(marker_path, b"")
@@ -238,7 +281,7 @@ async def _run_workers(
 
     async with asyncio.TaskGroup() as group:
         await asyncio.wait([group.create_task(log_start())], timeout=MAX_WORKER_DELAY_SECONDS)
-        marker_file = None if is_initialized.is_set() else str(config.data_directory / INITIALIZED_FILE)
+        marker_file = None if is_initialized.is_set() else str(_get_marker_path(config))
         if marker_file and worker_count:
             logger.warning(
                 "until the store is initialized or migrated, this node accepts only emergency stops"

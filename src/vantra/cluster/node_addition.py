@@ -6,7 +6,6 @@ import tempfile
 from collections.abc import Sequence
 from pathlib import Path
 
-from vantra.agent.endpoints import is_loopback_host
 from vantra.cluster.certificates import KeyPair, issue_node_certificate, list_certificate_hosts
 from vantra.cluster.config import (
     CA_FILE,
@@ -24,6 +23,7 @@ from vantra.cluster.initialization import (
     EXTERNAL_TLS_FILES,
     parse_addresses,
     render_node_files,
+    validate_host_scope,
 )
 from vantra.files import write_atomically
 
@@ -37,13 +37,9 @@ def add_nodes(directory: Path, hosts: Sequence[str], default_port: int) -> list[
     if not configs or not authority_directory.is_dir():
         raise ClusterError(f"{directory} lacks {AUTHORITY_DIRECTORY}/ or node-N/ from `vantra init`")
     template, cluster = configs[0], configs[0].cluster
-    addresses = parse_addresses(hosts, default_port, {*cluster.nodes, *(x.address for x in configs)})
+    addresses = parse_addresses(hosts, default_port, {*cluster.members, *(x.address for x in configs)})
     for address in addresses:
-        if is_loopback_host(address.host) == cluster.has_api_tls:
-            raise ClusterError(
-                f"host {address.host!r} must {'not ' * cluster.has_api_tls}be a loopback address, "
-                f"like {template.address.host!r} of {template.name}"
-            )
+        validate_host_scope(address, cluster)
     authority = KeyPair(*((authority_directory / name).read_bytes() for name in (CA_FILE, CA_KEY_FILE)))
     files = {name: (authority_directory / name).read_bytes() for name in (CA_FILE, SIGNING_KEY_FILE)}
     if cluster.external_etcd and cluster.external_etcd.tls:

@@ -6,7 +6,7 @@ after a pause while any member is older than 3.4.42, 3.5.28 or 3.6.9 (etcd issue
 
 import asyncio
 import ssl
-from collections.abc import AsyncGenerator, AsyncIterator, Callable, Mapping, Sequence
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from contextlib import aclosing, suppress
 from functools import partial
 from typing import TypeVar
@@ -109,6 +109,7 @@ class EtcdStore:
     Uses `endpoints[0]` whenever it has a quorum and is not slow. `progress_seconds` is the members' interval
     between progress notifications; a watch that is silent for three intervals reconnects.
     With `on_other_cluster`, a reply with another cluster id than the first is refused, and calls it.
+    With `load_cluster_id`, every reply needs the id that it returns before the first request.
     """
 
     def __init__(
@@ -119,6 +120,7 @@ class EtcdStore:
         namespace: str = DEFAULT_NAMESPACE,
         progress_seconds: float = DEFAULT_PROGRESS_SECONDS,
         on_other_cluster: Callable[[], None] | None = None,
+        load_cluster_id: Callable[[], Awaitable[int]] | None = None,
     ) -> None:
         if not namespace:
             raise ValueError("namespace must not be empty")
@@ -126,6 +128,7 @@ class EtcdStore:
         self._namespace = namespace.encode()
         self._null_write = {"request_delete_range": {"key": self._namespace + _UNUSED_KEY_SUFFIX}}
         self._progress_seconds = progress_seconds
+        self._load_cluster_id = load_cluster_id
         # By traffic class, and by whether they are for reads. No request waits behind one of another pool.
         self._pools = {
             (traffic_class, is_read): (EtcdGateway(ssl_context), asyncio.Semaphore(MAX_CONCURRENT_REQUESTS))
@@ -134,7 +137,9 @@ class EtcdStore:
         }
         self._gateway, _ = self._pools[TrafficClass.DEFAULT, True]  # For watches.
         probe_gateway, _ = self._pools[TrafficClass.CONTROL, True]
-        self._selector = EndpointSelector(probe_gateway, endpoints, self._namespace, on_other_cluster)
+        self._selector = EndpointSelector(
+            probe_gateway, endpoints, self._namespace, on_other_cluster, load_cluster_id
+        )
 
     def get_access_error(self) -> StoreAccessError | None:
         """Return the error that a request would raise if etcd refuses access, without a request."""
@@ -210,8 +215,10 @@ class EtcdStore:
             await asyncio.sleep(RETRY_SECONDS)
 
     def open_members(self) -> list["EtcdStore"]:
+        namespace, load_cluster_id = self._namespace.decode(), self._load_cluster_id
         return [
-            EtcdStore([x], self._ssl_context, namespace=self._namespace.decode()) for x in self._endpoints
+            EtcdStore([x], self._ssl_context, namespace=namespace, load_cluster_id=load_cluster_id)
+            for x in self._endpoints
         ]
 
     async def compact(self, revision: int) -> None:
@@ -294,6 +301,7 @@ class EtcdStore:
                 result = decode_reply(line, _WatchLine).result
                 if result is None:
                     return
+                self._selector.check_cluster_id(endpoint, result.header)
                 self._selector.highest_revision = max(self._selector.highest_revision, result.header.revision)
                 yield result
         finally:

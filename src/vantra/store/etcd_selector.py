@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import math
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import asynccontextmanager, suppress
 from functools import partial
 
@@ -48,6 +48,7 @@ class EndpointSelector:
         endpoints: Sequence[str],
         probe_key: bytes,
         on_other_cluster: Callable[[], None] | None = None,
+        load_cluster_id: Callable[[], Awaitable[int]] | None = None,
     ) -> None:
         if not endpoints:
             raise ValueError("endpoints must contain at least one etcd URL")
@@ -57,6 +58,7 @@ class EndpointSelector:
         self._raft_term = 0
         self._cluster_id = 0
         self._on_other_cluster = on_other_cluster
+        self._load_cluster_id = load_cluster_id
         self._request_timeouts: dict[asyncio.Timeout, str] = {}  # With the endpoint.
         self._write_timeouts: dict[asyncio.Timeout, str] = {}
         self._gateway = gateway
@@ -76,6 +78,8 @@ class EndpointSelector:
 
     async def get_endpoint(self, deadline: float) -> str:
         """Return the selected endpoint, waiting until event-loop time `deadline` if there is none."""
+        if self._load_cluster_id and not self._cluster_id:
+            self._cluster_id = await self._load_cluster_id()
         if not self._monitors:
             jobs = self._monitor_member, self._wait_for_slow_member
             self._monitors = [asyncio.create_task(job(x)) for job in jobs for x in self._endpoints]
@@ -135,12 +139,19 @@ class EndpointSelector:
         if endpoint == self._selected:
             self._set_endpoint(None)
 
+    def check_cluster_id(self, endpoint: str, header: ReplyHeader) -> None:
+        self._cluster_id = self._cluster_id or header.cluster_id
+        if (self._on_other_cluster or self._load_cluster_id) and header.cluster_id not in (
+            0,
+            self._cluster_id,
+        ):
+            if self._on_other_cluster:
+                self._on_other_cluster()
+            raise StoreUnavailableError(f"etcd at {endpoint} belongs to another cluster, as after a restore")
+
     def record_header(self, endpoint: str, header: ReplyHeader, minimum_revision: int) -> None:
         """Refuse a reply below `minimum_revision`, the highest one seen before its request was sent."""
-        self._cluster_id = self._cluster_id or header.cluster_id
-        if self._on_other_cluster and header.cluster_id not in (0, self._cluster_id):
-            self._on_other_cluster()
-            raise StoreUnavailableError(f"etcd at {endpoint} belongs to another cluster, as after a restore")
+        self.check_cluster_id(endpoint, header)
         if header.revision < minimum_revision:
             raise StoreUnavailableError(
                 f"etcd at {endpoint} answered at revision {header.revision}, "

@@ -2,7 +2,7 @@
 
 An export or a backup pins its revision against early compactions, and must read it within the retention.
 A compaction scans the whole database, and delays every write meanwhile. So a large database is compacted
-when a round's last lease has closed.
+when a round's last lease has closed, unless it is a data group, in which no grant writes.
 """
 
 import asyncio
@@ -121,7 +121,7 @@ async def compact_periodically(config: NodeConfig) -> None:
                     used_bytes = (await client.get_status()).db_size_in_use
                     await compactor.sample_revision(used_bytes)
                     is_urgent = used_bytes > URGENT_QUOTA_FRACTION * config.cluster.quota_bytes
-                    if used_bytes <= LARGE_DATABASE_BYTES or is_urgent:
+                    if used_bytes <= LARGE_DATABASE_BYTES or is_urgent or config.group_index is not None:
                         await compactor.compact_history()
                     elif deferred is None or deferred.done():
                         deferred = asyncio.create_task(compact_after_round())

@@ -140,8 +140,9 @@ class MemberSupervisor:
                 reports, has_duplicate = await asyncio.gather(
                     self._collect_reports(), self._exchange.has_duplicate()
                 )
-                is_removed = has_other_hosts(
-                    self._config, reports, self._config.peers[self._peers.index(peer)].name
+                quorum_name = self._config.peers[self._peers.index(peer)].name
+                is_removed = quorum_name in self._exchange.other_group_names or has_other_hosts(
+                    self._config, reports, quorum_name
                 )
                 self._report.is_excluded = is_removed or has_duplicate
                 rejoining_count = sum(x.state is MemberState.REJOINING for x in reports.values() if x)

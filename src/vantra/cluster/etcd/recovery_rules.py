@@ -63,6 +63,7 @@ class NodeReport(msgspec.Struct, omit_defaults=True):
     cluster_has_pending_restore: bool = False  # On a reachable node with the same `peer_urls`.
     database_bytes: int = 0
     needs_defragmentation: bool = False
+    group_index: int | None = None  # None for the control etcd.
 
     @property
     def has_history(self) -> bool:

@@ -45,6 +45,9 @@ class ReportExchange:
     def __init__(self, config: NodeConfig, local: NodeReport) -> None:
         self.local = local
         local.supervisor_id = secrets.token_hex(8)
+        local.group_index = config.group_index
+        # The nodes at whose address a member of another etcd last answered. They count as unreachable.
+        self.other_group_names: set[str] = set()
         self._config = config
         application = web.Application()
         application.router.add_get("/v1/reports/{name}", self._handle_request)
@@ -126,11 +129,17 @@ class ReportExchange:
         return self.local if node.name == self._config.name else await self._request_report(node)
 
     async def _request_report(self, node: NodeAddress) -> NodeReport | None:
-        return await self._fetch_json(
+        report = await self._fetch_json(
             f"{node.format_url(node.recovery_port)}/v1/reports/{node.name}",
             NodeReport,
             params={_HOST_CHECK_PARAMETER: 1},
         )
+        if report and report.group_index != self.local.group_index:
+            self.other_group_names.add(node.name)
+            return None
+        if report:
+            self.other_group_names.discard(node.name)
+        return report
 
     async def _search_local_wal(self, record: Record) -> bool:
         return await asyncio.to_thread(has_logged_write, MemberDisk(self._config).get_current_copy(), record)
