@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from tests.coordinator.sweep_harness import DAY, HOUR, SweepHarness, build_fleet, build_loop
 from vantra.coordinator.analysis import detector_service
-from vantra.coordinator.sweeps import receiver_changes
+from vantra.coordinator.sweeps import batch_sharing, receiver_changes
 from vantra.coordinator.sweeps.opening import ReceiverUpdater
 from vantra.coordinator.sweeps.receivers import SweepReceivers
 from vantra.fleet.model import Channel, Parameter
@@ -286,9 +286,9 @@ def test_all_nodes_open_a_sweep_while_the_fleet_changes(monkeypatch, restarts_le
 
 def test_all_nodes_reconcile_and_a_delayed_request_changes_nothing(monkeypatch):
     loops = [build_loop(x) for x in "abcdef"]
-    monkeypatch.setattr(receiver_changes, "MIN_SHARED_COUNT", 1)
-    monkeypatch.setattr(receiver_changes, "BATCH_SIZE", 1)
-    monkeypatch.setattr(receiver_changes, "REQUESTS_PER_NODE", 1)
+    monkeypatch.setattr(batch_sharing, "MIN_SHARED_COUNT", 1)
+    monkeypatch.setattr(batch_sharing, "BATCH_SIZE", 1)
+    monkeypatch.setattr(batch_sharing, "REQUESTS_PER_NODE", 1)
     handle_request, requests = receiver_changes.ReceiverChanges._handle_request, []
 
     async def fail_first_request(changes, request):

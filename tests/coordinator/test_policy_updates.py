@@ -1,7 +1,7 @@
 """All nodes apply a change of lag policies, and only to the states on which it was decided."""
 
 from tests.coordinator.sweep_harness import SweepHarness, build_loop
-from vantra.coordinator.sweeps import policy_updates
+from vantra.coordinator.sweeps import batch_sharing
 from vantra.detection.evidence import decode_evidence
 from vantra.experiment.demand import LagPolicy
 from vantra.store.interface import Compare
@@ -11,8 +11,8 @@ LOOP_IDS = "abcdef"
 
 
 def test_nodes_share_a_change_and_skip_receivers_that_have_changed_since(monkeypatch):
-    monkeypatch.setattr(policy_updates, "MIN_SHARED_COUNT", 1)
-    monkeypatch.setattr(policy_updates, "BATCH_SIZE", 1)
+    monkeypatch.setattr(batch_sharing, "MIN_SHARED_COUNT", 1)
+    monkeypatch.setattr(batch_sharing, "BATCH_SIZE", 1)
     harness = SweepHarness([build_loop(x) for x in LOOP_IDS], node_count=3)
     policies = {"power_feed": LagPolicy(True, True)}
 

@@ -3,26 +3,20 @@
 A receiver takes about 10 ms, so the leader alone would delay the next round of 40,000 loops by minutes.
 """
 
-import asyncio
 from collections.abc import Mapping
 
 import msgspec
 
 from vantra.coordinator.fleet_registry import FleetRegistry
 from vantra.coordinator.replication.peers import PeerMethod, Peers
+from vantra.coordinator.sweeps.batch_sharing import share_batches
 from vantra.coordinator.tasks import RunBlocking
 from vantra.detection.receiver import apply_lag_policies, summarize_demand
 from vantra.experiment.demand import LagPolicy
 from vantra.protocol.verdicts import ReceiverDemand, ReceiverState
-from vantra.store.interface import Compare, StoreError
+from vantra.store.interface import Compare
 from vantra.store.receiver_recovery import restart_recovered_pairs
 from vantra.store.receivers import DEMAND_PREFIX, ReceiverRepository
-
-BATCH_SIZE = 16
-# The leader applies fewer changes itself, within a few seconds.
-MIN_SHARED_COUNT = 256
-# A request mostly waits for its saves, so this many use about a third of each of four workers.
-REQUESTS_PER_NODE = 8
 
 
 class _PolicyRequest(msgspec.Struct, frozen=True, array_like=True):
@@ -58,24 +52,13 @@ class PolicyUpdates:
         fence: Compare,
     ) -> list[str]:
         """Return the receivers that the caller still has to change."""
-        if len(changes) < MIN_SHARED_COUNT:
-            return list(changes)
-        items = [(x, (demand_revisions.get(x, 0), policies)) for x, policies in changes.items()]
-        starts, saved_ids = iter(range(0, len(items), BATCH_SIZE)), set[str]()
 
-        async def send_batches(node_name: str) -> None:
-            for start in starts:
-                batch = dict(items[start : start + BATCH_SIZE])
-                request = _PolicyRequest(fleet_version, batch, is_final, time, fence)
-                try:
-                    saved_ids.update(await self._peers.call_method(node_name, _APPLY_POLICIES, request))
-                except StoreError:
-                    return
+        async def send_batch(node_name: str, receiver_ids: list[str]) -> list[str]:
+            batch = {x: (demand_revisions.get(x, 0), changes[x]) for x in receiver_ids}
+            request = _PolicyRequest(fleet_version, batch, is_final, time, fence)
+            return await self._peers.call_method(node_name, _APPLY_POLICIES, request)
 
-        async with asyncio.TaskGroup() as group:
-            for node_name in [*filter(self._peers.is_available, self._peers.node_names)] * REQUESTS_PER_NODE:
-                group.create_task(send_batches(node_name))
-        return [x for x in changes if x not in saved_ids]
+        return await share_batches(self._peers, list(changes), send_batch)
 
     async def _handle_request(self, request: _PolicyRequest) -> list[str]:
         """Each save compares its demand's revision, so a delayed request cannot replace a later policy."""

@@ -1,4 +1,4 @@
-"""Adapts receivers' states to a new fleet version, on all nodes at once.
+"""Adapts receivers' states to a new fleet version or to a cancellation, on all nodes at once.
 
 A loop that joins or leaves changes about 60 receivers, and the leader alone updates about 100 a second.
 """
@@ -11,17 +11,18 @@ from msgspec.structs import replace
 
 from vantra.coordinator.fleet_registry import FleetRegistry
 from vantra.coordinator.replication.peers import PeerMethod, Peers
+from vantra.coordinator.sweeps.batch_sharing import is_worth_sharing, share_batches
 from vantra.coordinator.sweeps.opening import ReceiverUpdater
-from vantra.coordinator.sweeps.policy_updates import MIN_SHARED_COUNT, REQUESTS_PER_NODE
+from vantra.coordinator.sweeps.reconciled_updates import ReconciledUpdater
 from vantra.coordinator.tasks import RunBlocking
 from vantra.detection.receiver import abandon_pairs
 from vantra.detection.reconfiguration import discard_channels, reindex_responses, restart_pairs
 from vantra.fleet.difference import list_unchanged_channels
+from vantra.fleet.topology import Topology
 from vantra.planning.sweeps.changed_pairs import ChangedPairs
 from vantra.planning.sweeps.succession import inherit_couplings
 from vantra.protocol.sweeps import Sweep
 from vantra.protocol.verdicts import ReceiverState, UndecidedReason
-from vantra.store.batching import BATCH_SIZE
 from vantra.store.interface import Compare, Delete, Put, StoreError
 from vantra.store.receivers import ReceiverRepository
 from vantra.store.sweeps import require_commit
@@ -55,6 +56,18 @@ def reconcile_receiver(
     return state
 
 
+def abandon_receiver(
+    reason: UndecidedReason, topology: Topology, _: str, state: ReceiverState | None
+) -> ReceiverState | None:
+    return state and abandon_pairs(topology, state, dict.fromkeys(state.open_senders, reason))
+
+
+class _AbandonmentRequest(msgspec.Struct, frozen=True, array_like=True):
+    receiver_ids: list[str]
+    reason: UndecidedReason
+    compares: list[Compare]
+
+
 class _ReconciliationRequest(msgspec.Struct, frozen=True, array_like=True):
     old_version: int
     new_version: int
@@ -66,6 +79,8 @@ class _ReconciliationRequest(msgspec.Struct, frozen=True, array_like=True):
 
 # The response says whether all were saved. A worker's first request may load two versions of the fleet.
 _RECONCILE_RECEIVERS = PeerMethod("reconcile_receivers", _ReconciliationRequest, bool, timeout_factor=30)
+# The response lists the receivers whose pairs are closed.
+_ABANDON_PAIRS = PeerMethod("abandon_pairs", _AbandonmentRequest, list[str], timeout_factor=30)
 
 
 class ReceiverChanges:
@@ -79,6 +94,7 @@ class ReceiverChanges:
         self._lock = asyncio.Lock()
         self._last_pairs: tuple[_ReconciliationRequest, ChangedPairs] | None = None
         peers.register_handler(_RECONCILE_RECEIVERS, self._handle_request)
+        peers.register_handler(_ABANDON_PAIRS, self._handle_abandonment)
 
     async def load_pairs(self, old_version: int, new_version: int, sweep: Sweep | None) -> ChangedPairs:
         old, new = [await self._fleets.load_version(x) for x in (old_version, new_version)]
@@ -90,31 +106,48 @@ class ReceiverChanges:
         self, pairs: ChangedPairs, new_version: int, receiver_ids: list[str], compares: list[Compare]
     ) -> list[str]:
         """Return the receivers that the caller still has to reconcile. No node saves one afterwards."""
-        if len(receiver_ids) < MIN_SHARED_COUNT:
+        if not is_worth_sharing(len(receiver_ids)):
             return receiver_ids
         store = self._receivers.store
         revision = require_commit(await store.commit(compares, [Put(RECONCILIATION_KEY, b"")]))
         guard = Compare(RECONCILIATION_KEY, revision)
-        starts, saved_ids = iter(range(0, len(receiver_ids), BATCH_SIZE)), set[str]()
 
-        async def send_batches(node_name: str) -> None:
-            for start in starts:
-                batch = receiver_ids[start : start + BATCH_SIZE]
-                request = _ReconciliationRequest(
-                    pairs.old_version, new_version, pairs.sweep, batch, guard, compares
-                )
-                try:
-                    if not await self._peers.call_method(node_name, _RECONCILE_RECEIVERS, request):
-                        return
-                except StoreError:
-                    return
-                saved_ids.update(batch)
+        async def send_batch(node_name: str, batch: list[str]) -> list[str] | None:
+            request = _ReconciliationRequest(
+                pairs.old_version, new_version, pairs.sweep, batch, guard, compares
+            )
+            return batch if await self._peers.call_method(node_name, _RECONCILE_RECEIVERS, request) else None
 
-        async with asyncio.TaskGroup() as group:
-            for node_name in [*filter(self._peers.is_available, self._peers.node_names)] * REQUESTS_PER_NODE:
-                group.create_task(send_batches(node_name))
+        remaining_ids = await share_batches(self._peers, receiver_ids, send_batch)
         require_commit(await store.commit(compares, [Delete(RECONCILIATION_KEY)]))
-        return [x for x in receiver_ids if x not in saved_ids]
+        return remaining_ids
+
+    async def share_abandonment(
+        self, receiver_ids: list[str], reason: UndecidedReason, compares: list[Compare]
+    ) -> list[str]:
+        """Close all open pairs, and return the receivers whose pairs the caller still has to close.
+
+        `compares` must fail once a pair can be opened again, because a request may be delayed.
+        """
+
+        async def send_batch(node_name: str, batch: list[str]) -> list[str] | None:
+            request = _AbandonmentRequest(batch, reason, compares)
+            return await self._peers.call_method(node_name, _ABANDON_PAIRS, request) or None
+
+        return await share_batches(self._peers, receiver_ids, send_batch)
+
+    async def _handle_abandonment(self, request: _AbandonmentRequest) -> list[str]:
+        updater = ReceiverUpdater(self._receivers, request.compares, self._run_blocking)
+        closed_ids = []
+        try:
+            async with self._lock:
+                skipped_ids = await ReconciledUpdater(self._fleets, updater).update_idle_receivers(
+                    request.receiver_ids, partial(abandon_receiver, request.reason)
+                )
+            closed_ids = [x for x in request.receiver_ids if x not in skipped_ids]
+        except* StoreError:
+            pass  # The leader closes the rest.
+        return closed_ids
 
     async def _handle_request(self, request: _ReconciliationRequest) -> bool:
         """A worker serves one request at a time, because more threads would starve its event loop."""

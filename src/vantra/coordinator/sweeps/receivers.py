@@ -8,9 +8,10 @@ from functools import partial
 import msgspec
 from msgspec.structs import replace
 
+from vantra.coordinator.sweeps.batch_sharing import is_worth_sharing
 from vantra.coordinator.sweeps.context import ClusterState
 from vantra.coordinator.sweeps.opening import ReceiverUpdater
-from vantra.coordinator.sweeps.receiver_changes import reconcile_receiver
+from vantra.coordinator.sweeps.receiver_changes import abandon_receiver, reconcile_receiver
 from vantra.coordinator.sweeps.reconciled_updates import LayoutTransform, ReconciledUpdater
 from vantra.coordinator.tasks import Observable
 from vantra.detection.receiver import abandon_pairs, apply_lag_policies, open_pairs, resume_pairs
@@ -227,13 +228,14 @@ class SweepReceivers(Observable[[str]]):
 
     async def abandon_all_pairs(self, topology: Topology, reason: UndecidedReason) -> None:
         await self.synchronize_demands()
-        await self.update_receivers(
-            # A full store loses its open demands; see `full_store`.
-            [x for x in topology.loops if x not in self.demands or self.demands[x].open_count],
-            lambda current, _, state: (
-                state and abandon_pairs(current, state, dict.fromkeys(state.open_senders, reason))
-            ),
-        )
+        # A full store loses its open demands; see `full_store`.
+        receiver_ids = [x for x in topology.loops if x not in self.demands or self.demands[x].open_count]
+        if is_worth_sharing(len(receiver_ids)):
+            _, control_guard = await self._cluster.sweeps.repository.load_control()
+            receiver_ids = await self._cluster.receiver_changes.share_abandonment(
+                receiver_ids, reason, [self._fence, control_guard]
+            )
+        await self.update_receivers(receiver_ids, partial(abandon_receiver, reason))
 
     async def reconcile_fleet(self, pairs: ChangedPairs, new_version: int, compares: list[Compare]) -> None:
         """The head must name `new_version` as reconciling. Other nodes save under `compares`."""
