@@ -49,3 +49,18 @@ def test_lower_slot_count_applies_to_the_waiting_requests():
 
     event_loop.run_main(send_requests())
     assert event_loop.now == pytest.approx(1 + 8 / 2)
+
+
+def test_earliest_due_time_is_served_first():
+    slots, served = NodeSlots(1), []
+
+    async def send_request(due_time, index):
+        async with slots.acquire_slot("a", due_time):
+            served.append((due_time, index))
+            await asyncio.sleep(1)
+
+    async def send_requests():
+        await asyncio.gather(*(send_request(x, index) for index, x in enumerate([9, 9, 5, 9, 1, 5])))
+
+    VirtualEventLoop().run_main(send_requests())
+    assert served == [(9, 0), (1, 4), (5, 2), (5, 5), (9, 1), (9, 3)]

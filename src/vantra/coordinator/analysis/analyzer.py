@@ -1,6 +1,9 @@
 """Loads a receiver's state, has the detector run on it, and saves the result.
 
 Any node can repeat this, because the compare-and-swap of a save counts an observation only once.
+
+Behind a backlog, the round that ends first is served first. In the order of arrival, all overlapping rounds
+would finish together, and then hold together while the detector is idle.
 """
 
 import asyncio
@@ -13,6 +16,7 @@ from msgspec.structs import replace
 from vantra.coordinator.analysis.backlog import Backlog
 from vantra.coordinator.analysis.detector_service import DetectorJob, DetectorService
 from vantra.coordinator.analysis.hold_inputs import encode_inputs
+from vantra.coordinator.analysis.node_slots import NodeSlots
 from vantra.coordinator.analysis.outcomes import HoldReport, build_report_put
 from vantra.coordinator.analysis.packed_observation import PackedObservation
 from vantra.coordinator.fleet_registry import FleetRegistry
@@ -34,6 +38,7 @@ MAX_CONCURRENT_ANALYSES = 16 * BATCH_SIZE
 BATCH_INTERVAL_SECONDS = 0.25
 # With this many analyses queued, saves wait for that interval too. Results from many nodes arrive singly.
 MIN_BACKLOG_COUNT = 3 * BATCH_SIZE
+_THIS_WORKER = ""
 
 
 def _count_loops(active_round: ActiveRound) -> int:
@@ -59,7 +64,7 @@ class Analyzer:
         self._timing = timing
         self._backlog = Backlog(store)
         self._start_timer, self._save_timer = BatchTimer(), BatchTimer()
-        self._analysis_limit = asyncio.Semaphore(MAX_CONCURRENT_ANALYSES)
+        self._analysis_limit = NodeSlots(MAX_CONCURRENT_ANALYSES)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
@@ -86,7 +91,7 @@ class Analyzer:
         is_large = is_tracked = _count_loops(active_round) >= LARGE_LOOP_COUNT
         while not active_round.is_finished:
             with backlog.track_item(packed.header.round_id) if is_tracked else nullcontext():
-                async with self._analysis_limit:
+                async with self._analysis_limit.acquire_slot([_THIS_WORKER], active_round.index.plan.end):
                     if is_large:
                         await self._start_timer.wait_for_batch(BATCH_INTERVAL_SECONDS)
                     if active_round.is_finished:
@@ -126,7 +131,10 @@ class Analyzer:
             )
             del fleet  # Otherwise the queued jobs would keep every version of a changing fleet in memory.
             job = DetectorJob(loop_id, stored, inputs, bool(packed.header.times), _count_loops(active_round))
-            if not (result := await self._detectors.run_job(job, lambda: active_round.is_finished)):
+            result = await self._detectors.run_job(
+                job, active_round.index.plan.end, lambda: active_round.is_finished
+            )
+            if not result:
                 return False
         if not (stored and result and (write := result.analysis.write)):
             put = build_report_put(round_id, loop_id, report)

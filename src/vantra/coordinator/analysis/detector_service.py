@@ -100,7 +100,9 @@ class DetectorService:
         finally:
             await asyncio.gather(self._tasks.close(), *(process.close() for process in self._processes))
 
-    async def run_job(self, job: DetectorJob, is_obsolete: Callable[[], bool]) -> DetectorResult | None:
+    async def run_job(
+        self, job: DetectorJob, due_time: float, is_obsolete: Callable[[], bool]
+    ) -> DetectorResult | None:
         """Return None if `job` has become obsolete while it waited for a node.
 
         Raise the detector's error once it has also failed on this node.
@@ -109,7 +111,7 @@ class DetectorService:
         ranking = peers.rank_nodes(get_root_key(job.receiver))
         while True:
             candidates = [*filter(peers.is_available, ranking)][:REPLICA_COUNT] or [peers.node_name]
-            async with self._slots.acquire_slot(candidates) as node:
+            async with self._slots.acquire_slot(candidates, due_time) as node:
                 if is_obsolete():
                     return None
                 if node == peers.node_name:
