@@ -29,6 +29,7 @@ TRAITS: dict[str, tuple[float, ...]] = {
     "coupled_fraction": (0.03, 0.03, 0.12),
     "max_effect": (12, 12, 150),
 }
+SMALL_FLEET_TRAITS = TRAITS | {"loop_count": (24, 32, 40), "largest_resource": (12, 16, 24)}
 
 
 def draw_log_uniform(rng: random.Random, low: float, high: float) -> float:
@@ -150,10 +151,12 @@ def generate_couplings(
     return list(couplings.values())
 
 
-def generate_varied_scenario(seed: int, trace_directory: Path | None) -> Scenario:
+def generate_varied_scenario(
+    seed: int, trace_directory: Path | None, trait_values: dict[str, tuple[float, ...]] = TRAITS
+) -> Scenario:
     """Without `trace_directory`, heavy tails replace recorded noise, and a seed gives another fleet."""
     rng, traces = random.Random(seed), load_traces(trace_directory)
-    traits: Document = {name: rng.choice(values) for name, values in TRAITS.items()}
+    traits: Document = {name: rng.choice(values) for name, values in trait_values.items()}
     traits["trace_paths"] = list(traces)
     loops = [generate_loop(rng, traits, index) for index in range(traits["loop_count"])]
     members = assign_resources(rng, traits, loops)

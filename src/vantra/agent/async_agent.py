@@ -80,6 +80,7 @@ class AsyncAgent:
         max_hold_seconds: A local cap on one hold. The lower of this and the fleet's applies.
         max_apply_seconds: The time after which a write that failed can no longer take effect.
         reports_trials: False keeps the parameters of trials private. The loop is then held more often.
+        reports_objective: False never calls `read` in a trial for `vantra costs`, which then lacks the loop.
         credential: The loop's credential. Default: `VANTRA_CREDENTIAL` or `VANTRA_CREDENTIAL_FILE`.
         ca_file: The cluster's CA certificate. Default: `VANTRA_CA_FILE`, else the system's.
         state_directory: Holds the durable marker and the lock. Default: `VANTRA_STATE_DIRECTORY`,
@@ -103,6 +104,7 @@ class AsyncAgent:
         max_hold_seconds: float | None = None,
         max_apply_seconds: float | None = None,
         reports_trials: bool = True,
+        reports_objective: bool = True,
         credential: str | None = None,
         ca_file: str | os.PathLike[str] | None = None,
         state_directory: str | os.PathLike[str] | None = None,
@@ -149,6 +151,7 @@ class AsyncAgent:
             loop_id, incarnation, self.owner_limits, frozenset(self._callbacks), self._clock.speed
         )
         self._machine.reports_trials = bool(reports_trials)
+        self._machine.ordinary_readings.is_enabled = bool(reports_objective)
         self.range_requests: dict[str, RangeRequest] = {}  # The last of each parameter.
         self.validate_write: Callable[[Values], None] | None = None  # For `check_wiring`; set by the sidecar.
         self._driver: Driver | None = None

@@ -24,6 +24,7 @@ from vantra.agent.limits import Values
 from vantra.agent.marker import HoldMarker
 from vantra.agent.marker_writer import MarkerWriter
 from vantra.agent.move import Move
+from vantra.agent.ordinary_readings import OrdinaryReadings
 from vantra.agent.outbox import Outbox
 from vantra.agent.position_monitor import PositionMonitor
 from vantra.agent.ramp import RAMP_STEPS_PER_TRIAL
@@ -61,6 +62,7 @@ class LocalHold:
         sender: Sender,
         outbox: Outbox,
         late_samples: LateSamples,
+        ordinary_readings: OrdinaryReadings,
         tuner: TunerState,
         alignment: Alignment,
         round_id: int,
@@ -73,6 +75,7 @@ class LocalHold:
         self._sender = sender
         self._outbox = outbox
         self._late_samples = late_samples
+        self._ordinary_readings = ordinary_readings
         self._tuner = tuner
         self._alignment = alignment
         self.round_id = round_id
@@ -540,6 +543,7 @@ class LocalHold:
             time_errors=time_errors,
             readings=readings,
             abort_reason=reason,
+            objective_means=self._ordinary_readings.compare_readings(times, readings),
         )
 
 

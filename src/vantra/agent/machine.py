@@ -22,6 +22,7 @@ from vantra.agent.marker import Marker
 from vantra.agent.marker_writer import MarkerWriter
 from vantra.agent.move import Move
 from vantra.agent.neighbors import NeighborPushes
+from vantra.agent.ordinary_readings import OrdinaryReadings
 from vantra.agent.outbox import Outbox
 from vantra.agent.pulse_history import PulseHistory
 from vantra.agent.reading import DatedReading
@@ -67,6 +68,7 @@ class AgentMachine:
         self.sender = Sender(context, self.actuator, self.outbox)
         self.recovery = Recovery(context, self.actuator, self.tuner)
         self.neighbors = NeighborPushes(context)
+        self.ordinary_readings = OrdinaryReadings(context, self.neighbors)
         self.trial_reporter = TrialReporter(context, self.actuator, self.tuner)
         self.alignment = Alignment(context)
         self.reports_trials = True
@@ -266,6 +268,8 @@ class AgentMachine:
         context = self.context
         if (sample := self._sampler.collect_sample()) is not None:
             self._handle_sample(sample)
+        if (sample := self.ordinary_readings.sampler.collect_sample()) is not None:
+            self.ordinary_readings.add_sample(sample)
         context.wakeup_time = math.inf
         if self.has_changed or context.now < self._controlled_at or context.poll_deadline(self.control_time):
             self._advance_control()
@@ -276,6 +280,7 @@ class AgentMachine:
             self.advance()
             return
         self._sampler.start_due_read()
+        self.ordinary_readings.sampler.start_due_read()
         if (guardrails := context.configuration.guardrails) and self._sampler.detect_overdue_read():
             self._guardrail_reports.send_reading(
                 list_violations(guardrails, Sample(context.service_time, 0.0, {})), context.service_time
@@ -386,6 +391,7 @@ class AgentMachine:
             self.sender,
             self.outbox,
             self._late_samples,
+            self.ordinary_readings,
             self.tuner,
             self.alignment,
             round_id,
@@ -449,6 +455,7 @@ class AgentMachine:
     def _handle_sample(self, sample: Sample) -> None:
         context = self.context
         self._late_samples.add_sample(sample)
+        self.ordinary_readings.add_sample(sample)
         if self.holds and self.holds[0].phase is HoldPhase.HELD:
             self.holds[0].add_sample(sample)
             if context.has_veto and self._veto_call is None:
@@ -589,6 +596,8 @@ class AgentMachine:
         origin = self._late_samples.poll_origin()
         origin = self._monitor_origin if origin is None else origin
         self._sampler.set_origin(hold.plan.start if hold and is_sampled else origin)
+        hold_start = self.holds[0].plan.start if self.holds and not self.blocks_trials else None
+        self.ordinary_readings.update_window(hold_start, self.written_at, is_sampled=origin is not None)
 
     def _build_marker(self, hold: LocalHold | None) -> Marker:
         configuration = self.context.configuration

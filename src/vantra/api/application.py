@@ -18,6 +18,7 @@ from vantra.api.openapi import build_openapi_document
 from vantra.api.peer_client import PEER_PATH
 from vantra.api.readiness import build_not_ready_error
 from vantra.api.routes import (
+    costs,
     credentials,
     diagnoses,
     export,
@@ -70,6 +71,7 @@ routes = RouteTable(
         sweeps,
         diagnoses,
         investigations,
+        costs,
         fleet,
         owners,
         safety,

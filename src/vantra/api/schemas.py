@@ -42,6 +42,22 @@ class ListPage(msgspec.Struct, Generic[Item], frozen=True):
     next_cursor: str | None
 
 
+def parse_page_range(query: PageQuery) -> tuple[int, int]:
+    """Return the start and the end index of a page whose cursor is an index."""
+    if not (cursor := query.cursor or "0").isdecimal():
+        raise ValueError(f"cursor is {cursor!r}: must be the next_cursor of an earlier page")
+    return int(cursor), int(cursor) + query.limit
+
+
+def build_list_page(items: list[Item], total_count: int, end: int) -> ListPage[Item]:
+    return ListPage(items, total_count, str(end) if end < total_count else None)
+
+
+def select_page(items: list[Item], query: PageQuery) -> ListPage[Item]:
+    start, end = parse_page_range(query)
+    return build_list_page(items[start:end], len(items), end)
+
+
 class Acknowledgment(msgspec.Struct, frozen=True):
     """The change is saved on a quorum."""
 

@@ -21,6 +21,7 @@ _COMMAND_MODULES = (
     "credentials",
     "fleet",
     "sweeps",
+    "costs",
     "schedule",
     "map",
     "export",

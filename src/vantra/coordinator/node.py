@@ -14,6 +14,8 @@ from vantra.coordinator.analysis.observations import ObservationRouter
 from vantra.coordinator.analysis.outcomes import Outcomes
 from vantra.coordinator.analysis.process import AnalysisProcess
 from vantra.coordinator.audit import AuditedStore, AuditLog
+from vantra.coordinator.costs.hold_history import HoldHistory
+from vantra.coordinator.costs.objectives import ObjectiveCostService
 from vantra.coordinator.diagnosis.recommendations import Recommendations
 from vantra.coordinator.diagnosis.service import DiagnosisService
 from vantra.coordinator.diagnosis.work import DiagnosisWork
@@ -167,6 +169,10 @@ class Coordinator:
         self.maps = MapReader(store, self.fleets, self.snapshots, run_blocking)
         self.diagnoses = DiagnosisService(
             store, self.snapshots, self.sweeps, self.amplitudes, self.audit, run_blocking
+        )
+        hold_history = HoldHistory(self.rounds, run_blocking)
+        self.objective_costs = ObjectiveCostService(
+            self.fleets, hold_history, self.diagnoses, service_clock, run_blocking
         )
         self._recommendations = Recommendations(store, self.snapshots, service_clock, self.tasks)
         plans = Plans(self.fleets, self.rounds, self.election)

@@ -66,6 +66,10 @@ def update_operation(
         histograms[limit.parameter] = tuple((shares + old_weight * old_shares).tolist())
 
     harms = []
+    limited_values = {
+        x.parameter: values[x.parameter].clip(min(x.low, x.high), max(x.low, x.high))
+        for x in diagnosis.limits
+    }
     for index, channel in enumerate(diagnosis.channels):
         old = previous.harms[index] if previous else None
         trial_harms = _predict_harms(channel, values)
@@ -78,6 +82,11 @@ def update_operation(
         lowest_share = min(share, old.lowest_share) if old and is_settled else share
         drifted_since = old.drifted_since if old else None
         margin = min(MIN_DRIFT_SHARE + math.sqrt(lowest_share) / 2, DRIFT_SHARE) / (2 if drifted_since else 1)
+        removable_harm = float(weights @ (trial_harms - _predict_harms(channel, limited_values)))
+        if old and old.removable_harm is not None:
+            removable_harm += old_weight * old.removable_harm
+        else:  # Only the new trials are known.
+            removable_harm /= 1 - old_weight
         harms.append(
             ChannelHarm(
                 sender.id,
@@ -93,6 +102,7 @@ def update_operation(
                 log.end,
                 channel.unheld_loops,
                 min(unmeasured_share, share),
+                max(removable_harm, 0.0),
             )
         )
     return Operation(sender.id, diagnosis.sweep_id, log.end, trial_count, histograms, tuple(harms))

@@ -233,6 +233,8 @@ class ChannelHarm(msgspec.Struct, frozen=True):
     updated_at: float
     unheld_loops: tuple[str, ...] = ()
     unmeasured_share: float = 0.0  # The part of `harmful_share` for which the curves do not hold.
+    # The part of `mean_harm` that ends if each value is clipped to the limits. None if not recorded.
+    removable_harm: float | None = None
 
 
 class RemovedHarm(msgspec.Struct, frozen=True):

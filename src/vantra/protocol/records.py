@@ -70,6 +70,14 @@ class Lease(msgspec.Struct, frozen=True, omit_defaults=True):
     proven_process_ids: tuple[int, ...] = ()  # Those that have proven neutral since the restore.
 
 
+class ObjectiveMeans(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A channel's mean in the ordinary trials just before a hold, and in the hold."""
+
+    ordinary_mean: float
+    held_mean: float
+    interval_seconds: float  # From the middle of those trials to that of the hold.
+
+
 class Observation(msgspec.Struct, frozen=True):
     """One loop's readings in one hold.
 
@@ -86,6 +94,7 @@ class Observation(msgspec.Struct, frozen=True):
     time_errors: list[float]
     readings: dict[str, list[float]]  # By channel id, one per time; NaN if missing.
     abort_reason: VoidReason | None = None  # Why the hold was refused or ended early.
+    objective_means: dict[str, ObjectiveMeans] = {}  # By the id of a channel with a goal.
 
 
 class TrialLog(msgspec.Struct, frozen=True):

@@ -100,6 +100,7 @@ class SidecarConfiguration(_Section, frozen=True):
     pause_controller: Target | None = None
     resume_controller: Target | None = None
     reports_trials: bool = True
+    reports_objective: bool = True
     max_hold_seconds: float | None = None
     max_apply_seconds: float | None = None
     endpoints: tuple[str, ...] = ()

@@ -57,6 +57,7 @@ class Sidecar:
             pause_controller=bind_hook(configuration.pause_controller),
             resume_controller=bind_hook(configuration.resume_controller),
             reports_trials=configuration.reports_trials,
+            reports_objective=configuration.reports_objective,
             steps=configuration.steps,
             limits=configuration.limits,
             max_hold_seconds=configuration.max_hold_seconds,

@@ -8,7 +8,7 @@ from aiohttp import web
 
 from vantra.api.export_formats import CsvEncoder
 from vantra.api.routing import OPERATORS, READERS, READERS_AND_LOOPS, RequestContext, RouteTable
-from vantra.api.schemas import Identifier, Input, Item, ListPage, PageQuery
+from vantra.api.schemas import Identifier, Input, ListPage, PageQuery, select_page
 from vantra.coordinator.diagnosis.results import HarmReport
 from vantra.coordinator.maps.directory import resolve_name
 from vantra.protocol.diagnoses import (
@@ -43,13 +43,6 @@ class HarmsQuery(PageQuery, frozen=True):
 
 class HarmPage(ListPage[HarmRow], frozen=True):
     unmeasured_counts: dict[UnmeasuredReason, int]  # Of the harmful couplings that have no row.
-
-
-def _select_page(items: list[Item], query: PageQuery) -> ListPage[Item]:
-    if not (cursor := query.cursor or "0").isdecimal():
-        raise ValueError(f"cursor is {cursor!r}: must be the next_cursor of an earlier page")
-    end = int(cursor) + query.limit
-    return ListPage(items[int(cursor) : end], len(items), str(end) if end < len(items) else None)
 
 
 async def _load_harms(context: RequestContext, query: HarmsQuery) -> HarmReport:
@@ -104,14 +97,14 @@ async def export_limits(context: RequestContext, query: LimitsQuery) -> web.Stre
 async def list_harms(context: RequestContext, query: HarmsQuery) -> HarmPage:
     """Rank the diagnosed channels by their mean harm in ordinary operation, relative to their tolerance."""
     report = await _load_harms(context, query)
-    page, counts = _select_page(report.rows, query), Counter(x.reason for x in report.unmeasured_pairs)
+    page, counts = select_page(report.rows, query), Counter(x.reason for x in report.unmeasured_pairs)
     return HarmPage(page.items, page.total_count, page.next_cursor, dict(counts.most_common()))
 
 
 @routes.register_route("GET", "/v1/harms/unmeasured", READERS, serves_owners=True, requires_time=False)
 async def list_unmeasured_harms(context: RequestContext, query: HarmsQuery) -> ListPage[UnmeasuredPair]:
     """List the harmful couplings whose harm in ordinary operation is unknown, each with the reason."""
-    return _select_page((await _load_harms(context, query)).unmeasured_pairs, query)
+    return select_page((await _load_harms(context, query)).unmeasured_pairs, query)
 
 
 @routes.register_route("GET", "/v1/diagnoses/policy", READERS)

@@ -9,6 +9,7 @@ import { updateAges } from "./descriptions.js";
 import { createElement, setChildren } from "./dom.js";
 import { pollLiveStatus, refreshLiveStatus, watchLiveStatus, watchRecovery } from "./live_status.js";
 import { renderChangesPage } from "./pages/changes.js";
+import { renderCostsPage } from "./pages/costs.js";
 import { renderCouplingsPage } from "./pages/couplings.js";
 import { renderHarmsPage } from "./pages/harms.js";
 import { renderLimitsPage } from "./pages/limits.js";
@@ -32,6 +33,7 @@ import {
 // Each renderer takes the URL's parameters and a signal that aborts when the user leaves the page.
 const PAGE_RENDERERS = new Map([
   ["changes", renderChangesPage],
+  ["costs", renderCostsPage],
   ["couplings", renderCouplingsPage],
   ["harms", renderHarmsPage],
   ["limits", renderLimitsPage],

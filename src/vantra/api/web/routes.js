@@ -1,7 +1,7 @@
 // A page's complete state is in the URL fragment, "#/page?name=value", so that links can be shared.
 
 // These show the present, and have no archived form.
-const LIVE_PAGES = ["harms", "limits", "operations"];
+const LIVE_PAGES = ["costs", "harms", "limits", "operations"];
 
 export function parseRoute() {
   const [, page, query] = location.hash.match(/^#?\/?([^?]*)\??(.*)$/);

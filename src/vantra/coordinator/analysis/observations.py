@@ -30,6 +30,7 @@ from vantra.coordinator.statistics import Statistics
 from vantra.coordinator.tasks import retry_store_errors
 from vantra.coordinator.timing import CoordinatorTiming
 from vantra.experiment.round_index import RoundIndex
+from vantra.planning.costs.objective_means import encode_means
 from vantra.protocol.alignment import AlignmentRecord
 from vantra.protocol.messages import HoldProgress, ObservationProcessed
 from vantra.protocol.records import Observation, TrialLog, VoidReason
@@ -155,7 +156,8 @@ class ObservationRouter:
             header, _ = packed = _discard_readings(header, VoidReason.AGENT_RESTARTED)
         if since > (planned_start := active_round.index.holds[loop_id].start):
             held_seconds = max(held_seconds, header.end - planned_start)  # Another process may have held.
-        report = HoldReport(held_seconds, header.abort_reason, {})
+        means = encode_means(active_round.fleet.topology.loops[loop_id], header.objective_means)
+        report = HoldReport(held_seconds, header.abort_reason, {}, means)
         reader, retry_seconds = state.reader, self._timing.retry_seconds
         await retry_store_errors(lambda: reader.publish_hold(header, self._writer), retry_seconds)
         if header.abort_reason and is_investigated(active_round, loop_id):  # The other holds only serve it.

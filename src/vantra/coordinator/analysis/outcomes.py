@@ -24,6 +24,7 @@ class HoldReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     abort_reason: VoidReason | None
     # Completed experiments that this receiver could not use.
     void_counts: dict[VoidReason, int]
+    objective_means: bytes = b""  # As in `LoopUsage`.
 
 
 class RoundOutcome(msgspec.Struct, frozen=True):
@@ -35,6 +36,7 @@ class RoundOutcome(msgspec.Struct, frozen=True):
     receiver_voids: dict[VoidReason, int]
     voided_push_ends: dict[str, float]  # This and the next are as in `RoundUsage`.
     wait_seconds: dict[str, float] = {}
+    objective_means: dict[str, bytes] = {}  # By loop, as in `LoopUsage`.
 
 
 _CODEC = Codec(HoldReport)
@@ -76,4 +78,5 @@ class Outcomes:
             dict(receiver_voids),
             {x: push_ends[x] for x in experiment_voids if push_ends[x] < math.inf},
             await read_wait_seconds(self._store, round_index),
+            {loop_id: x.objective_means for loop_id, x in reports.items() if x.objective_means},
         )

@@ -106,6 +106,7 @@ class SweepRounds(RoundWriter):
             outcome.experiment_voids,
             outcome.pulse_counts,
             active_round.is_futile,
+            outcome.objective_means,
         )
         for loop_id, loop_usage in loops.items():
             if amplitude := loop_usage.violating_amplitude:

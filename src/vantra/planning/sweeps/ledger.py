@@ -37,6 +37,7 @@ class LoopUsage(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True
     hold_failure: VoidReason | None = None
     send_failure: VoidReason | None = None
     violating_amplitude: float | None = None  # The smallest at which a push violated a guardrail.
+    objective_means: bytes = b""  # See `planning.costs.objective_means`.
 
 
 class RoundUsage(msgspec.Struct, frozen=True):
@@ -69,6 +70,7 @@ def summarize_loop_usage(
     experiment_voids: Mapping[str, VoidReason],
     pulse_counts: Mapping[str, int],
     is_futile: bool = False,
+    objective_means: Mapping[str, bytes] | None = None,
 ) -> dict[str, LoopUsage]:
     """A loop that did not report is charged its whole planned hold, because it may have held.
 
@@ -115,6 +117,7 @@ def summarize_loop_usage(
             failure,
             send_failures.get(loop_id),
             amplitudes.get(loop_id),
+            objective_means.get(loop_id, b"") if objective_means else b"",
         )
     return usages
 

@@ -27,6 +27,9 @@ _TRIAL_END_MARGIN_SECONDS = 1e-5
 class LoopHost(Host):
     # A batch ends before a pause or a crash, but not before a fault of the clock or the sensors.
     batches_reads = False
+    # On, `vantra costs` has figures. It is off because no score uses them, and their reads take time and
+    # change the noise that a seed draws. Turn it on to test those figures. See journal/objective-cost.md.
+    reports_objective = False
     _history: LazyTrialHistory
 
     def __init__(
@@ -129,6 +132,7 @@ class LoopHost(Host):
             read_parameters=client.read_back if self.has_readback else None,
             max_apply_seconds=MAX_APPLY_SECONDS,
             reports_trials=self.reports_trials,
+            reports_objective=self.reports_objective,
             clock=self,
             connector=SimulatedConnector(self._network, self.process, self._servers, rng),
             marker_storage=self.marker_storage,

@@ -13,6 +13,7 @@ const NAVIGATION_LABELS = {
   couplings: "Couplings",
   harms: "Harms",
   limits: "Limits",
+  costs: "Costs",
   resources: "Resources",
   changes: "Changes",
   undecided: "Undecided",

@@ -2,6 +2,7 @@
 
 import { getJson } from "../api.js";
 import { createRetestButton } from "../components/actions.js";
+import { loadLoopCostCard } from "../components/costs.js";
 import { createCouplingSelection } from "../components/coupling_list.js";
 import { loadMapNotices } from "../components/coverage.js";
 import { createDiagnosisButton } from "../components/diagnosis.js";
@@ -94,11 +95,12 @@ function createPairForm(sender, sweep, errorContainer) {
 }
 
 export async function renderLoopPage({ id, sweep }, signal) {
-  const [{ loop, incoming, outgoing }, couplings, notices, investigation] = await Promise.all([
+  const [{ loop, incoming, outgoing }, couplings, notices, investigation, costs] = await Promise.all([
     getJson("loop", { id, sweep }),
     getJson("loop/couplings", { id, sweep }),
     loadMapNotices({ sweep, loop: id }, signal),
     !sweep && loadInvestigationCard(id, signal),
+    !sweep && loadLoopCostCard(id),
   ]);
   const details = [
     loop.kind ? `Loop of kind ${loop.kind}` : "Loop",
@@ -131,6 +133,7 @@ export async function renderLoopPage({ id, sweep }, signal) {
       outgoing,
       "outgoing_page",
     ),
+    costs,
     createElement("div.columns", {}, createParametersCard(loop), createChannelsCard(loop)),
     createElement(
       "div.columns",

@@ -1,0 +1,1 @@
+"""The costs of past holds, and the estimates for work that has not started."""

@@ -1,0 +1,1 @@
+"""What rounds have cost, and what planned ones would."""
