@@ -38,6 +38,12 @@ FaultsOption = Annotated[
 SpeedOption = Annotated[float, typer.Option(min=1, help="Plant seconds per second.")]
 NodesOption = Annotated[int, typer.Option("--nodes", min=3, max=7)]
 WorkersOption = Annotated[int, typer.Option("--workers", min=1)]
+GroupsOption = Annotated[
+    int, typer.Option("--data-groups", min=0, max=8, help="Each has a member on every node.")
+]
+PartitionOption = Annotated[
+    int | None, typer.Option("--partition-loops", min=1, help="Cut the fleet into partitions of this size.")
+]
 PartialOption = Annotated[bool, typer.Option("--partial", help="End after the last fault.")]
 StartOption = Annotated[float, typer.Option(help="Unix time of the first fault; equal on all machines.")]
 
@@ -130,6 +136,8 @@ def run_local_campaign(
     worker_count: WorkersOption = CampaignOptions.worker_count,
     read_rate: ReadRateOption = Workload.reads_per_second,
     is_partial: PartialOption = False,
+    data_group_count: GroupsOption = 0,
+    partition_loop_count: PartitionOption = None,
 ) -> None:
     """Run a sweep under faults on this machine, and check its history."""
     faults = _validate_faults(faults, list(FAULTS), scenario_directory)
@@ -138,7 +146,15 @@ def run_local_campaign(
     if uses_namespaces:
         enter_private_namespaces()
     options = CampaignOptions(
-        faults, speed, node_count, worker_count, Workload(read_rate), uses_namespaces, is_partial
+        faults,
+        speed,
+        node_count,
+        worker_count,
+        Workload(read_rate),
+        uses_namespaces,
+        is_partial,
+        data_group_count=data_group_count,
+        partition_loop_count=partition_loop_count,
     )
     asyncio.run(run_campaign(scenario_directory, output_directory, options))
     check_directory(scenario_directory, output_directory, is_partial=is_partial)
@@ -156,12 +172,21 @@ def prepare_machines(
     worker_count: WorkersOption = CampaignOptions.worker_count,
     read_rate: ReadRateOption = Workload.reads_per_second,
     is_partial: PartialOption = False,
+    data_group_count: GroupsOption = 0,
+    partition_loop_count: PartitionOption = None,
 ) -> None:
     """Write the setup of a campaign on separate machines, to be copied to each of them."""
     faults = _validate_faults(faults, machines.SCHEDULED_FAULTS, scenario_directory)
     _require_absence(output_directory)
     options = CampaignOptions(
-        faults, speed, len(node_hosts), worker_count, Workload(read_rate), is_partial=is_partial
+        faults,
+        speed,
+        len(node_hosts),
+        worker_count,
+        Workload(read_rate),
+        is_partial=is_partial,
+        data_group_count=data_group_count,
+        partition_loop_count=partition_loop_count,
     )
     schedule = machines.prepare_setup(
         scenario_directory, output_directory, node_hosts, load_host, options, seed

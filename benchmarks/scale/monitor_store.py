@@ -1,4 +1,4 @@
-"""Print the load and size of a node's etcd member, each round's voids or its plan, as JSON lines."""
+"""Print the load and size of a node's etcd members, each round's voids or its plan, as JSON lines."""
 
 import argparse
 import asyncio
@@ -13,8 +13,9 @@ import msgspec
 from prometheus_client.parser import text_string_to_metric_families
 
 from vantra.cluster.config import NodeConfig, load_node_config
+from vantra.planning.sweeps.ledger import RoundUsage
 from vantra.store.interface import StoreError
-from vantra.store.rounds import PLAN_CODEC, RoundRepository
+from vantra.store.rounds import PLAN_CODEC, ROUND_PREFIX, RoundRepository, get_header_key
 
 SCRAPE_TIMEOUT_SECONDS = 3.0
 # By label: the name of a counter, which is reported as its increase per second.
@@ -59,47 +60,58 @@ async def report_member(config: NodeConfig, interval_seconds: float) -> None:
                         for label, name in RATES.items()
                     }
                     gauges = {label: int(values[name]) for label, name in GAUGES.items()}
-                    print(json.dumps({"time": round(now), **rates, **gauges}), flush=True)
+                    row = {"time": round(now), "data_group": config.group_index, **rates, **gauges}
+                    print(json.dumps(row), flush=True)
                 previous, previous_time = values, now
             await asyncio.sleep(interval_seconds)
 
 
+async def report_members(config: NodeConfig, interval_seconds: float) -> None:
+    await asyncio.gather(*(report_member(member, interval_seconds) for member in config.local_members))
+
+
 async def report_rounds(config: NodeConfig, interval_seconds: float) -> None:
-    repository, round_id = RoundRepository(config.open_store()), 1
+    """Rounds finish in any order, and an id may never be saved."""
+    store = config.open_store()
+    repository, reported_ids, saved_ids = RoundRepository(store), set[int](), set[int]()
     while True:
         with suppress(StoreError):
-            while usage := await repository.load_usage(round_id):
-                row = {
-                    "time": round(time.time()),
-                    "round": round_id,
-                    "loops": len(usage.loops),
-                    "experiments": usage.experiment_count,
-                    "void_percent": round(
-                        100 * sum(usage.voids.values()) / max(1, usage.experiment_count), 2
-                    ),
-                    "voids": usage.voids,
-                    "receiver_voids": usage.receiver_voids,
-                }
-                print(json.dumps(row), flush=True)
-                round_id += 1
+            saved_ids.update((await repository.load_counter()).saved_ids)
+            running_keys = {entry.key for entry in (await store.get_range(ROUND_PREFIX)).entries}
+            for round_id in sorted(saved_ids - reported_ids):
+                if get_header_key(round_id) not in running_keys:
+                    if usage := await repository.load_usage(round_id):
+                        print(json.dumps(describe_round(usage)), flush=True)
+                    reported_ids.add(round_id)
         await asyncio.sleep(interval_seconds)
+
+
+def describe_round(usage: RoundUsage) -> dict[str, object]:
+    return {
+        "time": round(time.time()),
+        "round": usage.round_id,
+        "loops": len(usage.loops),
+        "experiments": usage.experiment_count,
+        "void_percent": round(100 * sum(usage.voids.values()) / max(1, usage.experiment_count), 2),
+        "voids": usage.voids,
+        "receiver_voids": usage.receiver_voids,
+    }
 
 
 async def report_plans(config: NodeConfig, interval_seconds: float) -> None:
     """A round that finishes within `interval_seconds` of its save may be missing."""
-    repository, last_round_id = RoundRepository(config.open_store()), 0
+    repository, reported_ids = RoundRepository(config.open_store()), set[int]()
     while True:
         with suppress(StoreError):
-            if entry := await repository.load_plan(last_round_id + 1):
-                plan = msgspec.to_builtins(PLAN_CODEC.decode(entry.value))
-                print(json.dumps({"time": round(time.time(), 2), "plan": plan}), flush=True)
-            if entry or await repository.load_usage(last_round_id + 1):
-                last_round_id += 1
-                continue
+            for round_id in (await repository.load_counter()).saved_ids:
+                if round_id not in reported_ids and (entry := await repository.load_plan(round_id)):
+                    plan = msgspec.to_builtins(PLAN_CODEC.decode(entry.value))
+                    print(json.dumps({"time": round(time.time(), 2), "plan": plan}), flush=True)
+                reported_ids.add(round_id)
         await asyncio.sleep(interval_seconds)
 
 
-REPORTS = {"member": report_member, "rounds": report_rounds, "plans": report_plans}
+REPORTS = {"member": report_members, "rounds": report_rounds, "plans": report_plans}
 
 
 def main() -> None:

@@ -71,13 +71,14 @@ async def monitor_node(node_directory: Path, root: psutil.Process, interval_seco
             record_processes(totals, root)
             record_machine(totals)
             is_leader = False
-            if totals.values["cpu.etcd"]:
+            for member in config.local_members:
                 with suppress(aiohttp.ClientError, TimeoutError):
-                    values = await scrape_member(session, config)
-                    is_leader = bool(values["etcd_server_is_leader"])
+                    values = await scrape_member(session, member)
+                    is_leader |= bool(values["etcd_server_is_leader"])
                     for label, name in RATES.items():
-                        totals.record_value(f"etcd.{label}", None, values[name])
+                        totals.record_value(f"etcd.{label}", member.group_index, values[name])
             row = {"time": time.time(), "node": config.name, "is_etcd_leader": is_leader}
+            row["data_groups"] = [member.group_index for member in config.local_members]
             print(json.dumps(row | {"totals": totals.values}), flush=True)
             await asyncio.sleep(interval_seconds)
 

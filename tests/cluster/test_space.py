@@ -10,6 +10,7 @@ import pytest
 
 from tests.agent.harness import use_virtual_time
 from tests.cluster.harness import create_node_cluster, wait_until
+from vantra.cluster.etcd.backup_pins import pin_for_backup
 from vantra.cluster.etcd.compaction import (
     INTERVAL_SECONDS,
     RETENTION_SECONDS,
@@ -142,6 +143,18 @@ async def test_pin_suspends_early_compactions_until_its_read_ends():
     async with pin_revisions(cluster.store):
         assert await cluster.measure_history(RETENTION_SECONDS, 10**5) >= RETENTION_SECONDS
     assert await cluster.measure_history(SAMPLE_SECONDS, 10**5) == 10
+
+
+@use_virtual_time
+async def test_backup_outlasts_the_retention_until_it_stops_renewing_its_pin():
+    cluster = CompactingCluster(used_bytes=3 * 10**8)
+    await cluster.measure_history(400, 100)
+    async with pin_for_backup(cluster.store, cluster.store.revision):
+        for _ in range(30):
+            await asyncio.sleep(20)
+            history_seconds = await cluster.measure_history(20, 100)
+        assert history_seconds >= 600
+        assert await cluster.measure_history(200, 100) <= 120
 
 
 async def test_overlapping_pins_keep_only_the_history_of_the_oldest_read():

@@ -18,6 +18,7 @@ import psutil
 from verification.campaign.network import Network
 
 PORTS_PER_NODE = 4
+PORTS_PER_GROUP = 3  # On each node.
 STOP_TIMEOUT_SECONDS = 90
 TUNER_PROCESS_COUNT = 4
 VANTRA = [sys.executable, "-m", "vantra"]
@@ -38,6 +39,7 @@ class Layout(msgspec.Struct, frozen=True):
     plant_port: int
     speed: float
     worker_count: int
+    data_group_count: int = 0  # Each has a member on every node, so it tolerates the same faults.
 
 
 class Deployment:
@@ -76,7 +78,10 @@ class Deployment:
 
     def initialize_cluster(self) -> None:
         hosts = [f"--host={address}" for address in self.layout.addresses]
-        self.run_command("init", self.cluster_directory, f"--speed={self.speed}", *hosts)
+        options = [f"--speed={self.speed}"]
+        if self.layout.data_group_count:
+            options += [f"--data-groups={self.layout.data_group_count}", f"--etcd-members={len(hosts)}"]
+        self.run_command("init", self.cluster_directory, *options, *hosts)
 
     def save_backup(self, node: int, path: Path) -> None:
         if node in self.local_nodes:

@@ -13,7 +13,7 @@ from typing import TypeVar
 
 import msgspec
 
-from verification.campaign.deployment import PORTS_PER_NODE, Deployment, Layout
+from verification.campaign.deployment import Deployment, Layout
 from verification.campaign.faults import CLUSTER_FAULTS
 from verification.campaign.injector import (
     MAX_SCHEDULE_ERROR_SECONDS,
@@ -101,7 +101,9 @@ async def run_node_machine(
     if node not in deployment.nodes:
         raise CampaignError(f"node is {node}: must be one of {deployment.nodes}")
     hosts = dict(enumerate(schedule.node_hosts)) | {CLIENT: schedule.load_host}
-    deployment.network = MachineNetwork(node, hosts, range(NODE_PORT, NODE_PORT + PORTS_PER_NODE))
+    deployment.network = MachineNetwork(
+        node, hosts, range(NODE_PORT, NODE_PORT + schedule.options.port_count)
+    )
     deployment.local_nodes, deployment.disk_directory = [node], disk_directory.absolute()
     scenario = load_scenario(setup_directory / SCENARIO_DIRECTORY)
     injector = Injector(deployment, scenario, schedule.options.fault_seconds)
@@ -122,7 +124,7 @@ async def run_node_machine(
 async def run_load_machine(setup_directory: Path, start_time: float, output_directory: Path) -> Schedule:
     """Run the load, its faults and the recorder until the schedule and its last sweep have ended."""
     schedule, deployment = _load_setup(setup_directory, output_directory)
-    ports, options = range(NODE_PORT, NODE_PORT + PORTS_PER_NODE), schedule.options
+    ports, options = range(NODE_PORT, NODE_PORT + schedule.options.port_count), schedule.options
     deployment.network = MachineNetwork(CLIENT, dict(enumerate(schedule.node_hosts)), ports)
     deployment.local_nodes = []
     async with open_injector(
@@ -144,7 +146,8 @@ def _load_setup(directory: Path, output_directory: Path) -> tuple[Schedule, Depl
     addresses, options = [f"{host}:{NODE_PORT}" for host in schedule.node_hosts], schedule.options
     output_directory.mkdir(parents=True, exist_ok=True)
     deployment = Deployment(
-        output_directory, Layout(addresses, PLANT_PORT, options.speed, options.worker_count)
+        output_directory,
+        Layout(addresses, PLANT_PORT, options.speed, options.worker_count, options.data_group_count),
     )
     deployment.cluster_directory = directory.absolute() / "cluster"
     return schedule, deployment

@@ -7,7 +7,13 @@ from collections.abc import AsyncIterator, Awaitable, Sequence
 from contextlib import asynccontextmanager, closing, suppress
 from pathlib import Path
 
-from verification.campaign.deployment import PORTS_PER_NODE, Deployment, Layout, find_free_ports
+from verification.campaign.deployment import (
+    PORTS_PER_GROUP,
+    PORTS_PER_NODE,
+    Deployment,
+    Layout,
+    find_free_ports,
+)
 from verification.campaign.faults import CLUSTER_FAULTS, NODE_FAULTS
 from verification.campaign.injector import POLL_SECONDS, WAIT_TIMEOUT_SECONDS, RecordingInjector
 from verification.campaign.load_faults import LOAD_FAULTS
@@ -37,6 +43,13 @@ class CampaignOptions:
     is_partial: bool = False
     # Real seconds. It exceeds the failover limit, so that the repair cannot be what ends an outage in time.
     fault_seconds: float = 8
+    data_group_count: int = 0
+    partition_loop_count: int | None = None
+
+    @property
+    def port_count(self) -> int:
+        """Of one node."""
+        return PORTS_PER_NODE + PORTS_PER_GROUP * self.data_group_count
 
 
 async def run_campaign(scenario_directory: Path, output_directory: Path, options: CampaignOptions) -> None:
@@ -50,17 +63,19 @@ def create_local_deployment(directory: Path, options: CampaignOptions) -> Deploy
     """With `uses_namespaces`, each node has its own address and a small disk in memory."""
     directory.mkdir(parents=True)
     network = NamespaceNetwork(options.node_count) if options.uses_namespaces else None
-    plant_port = find_free_ports(1 + PORTS_PER_NODE * options.node_count)
+    plant_port = find_free_ports(1 + options.port_count * options.node_count)
     addresses = [
         f"{get_address(node) if network else '127.0.0.1'}:{plant_port + 1 + PORTS_PER_NODE * node}"
         for node in range(options.node_count)
     ]
     deployment = Deployment(
-        directory, Layout(addresses, plant_port, options.speed, options.worker_count), network
+        directory,
+        Layout(addresses, plant_port, options.speed, options.worker_count, options.data_group_count),
+        network,
     )
     for node in deployment.nodes if network else ():
         deployment.get_disk(node).mkdir()
-        mount_memory_disk(deployment.get_disk(node), DISK_MIB)
+        mount_memory_disk(deployment.get_disk(node), DISK_MIB * (1 + options.data_group_count))
     return deployment
 
 
@@ -102,6 +117,9 @@ async def record_sweeps(
     """
 
     async def run_sweeps() -> None:
+        if loop_count := options.partition_loop_count:  # A small fleet's cuts cross many of its pairs.
+            policy = {"partition_loop_count": loop_count, "max_cut_fraction": 1}
+            await injector.wait_for_result(0, "PUT /v1/schedule", bool, WAIT_TIMEOUT_SECONDS, **policy)
         await injector.send_command(0, "POST /v1/sweeps")
         async with asyncio.TaskGroup() as group:
             repetition = group.create_task(_repeat_sweeps(injector.client))

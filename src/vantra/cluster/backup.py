@@ -1,30 +1,33 @@
-"""Back up every key at one revision, and restore them into an empty store with a new token epoch.
+"""Back up every key at one instant, and restore them into empty stores with a new token epoch.
 
-A backup is a gzip stream: a header line, then frames of a 4-byte length and a MessagePack list of
-(key, value) pairs. gzip's checksum and length detect a damaged or truncated file.
+A key's data group follows from the key and the number of groups, so a backup restores into any number.
 """
 
 import asyncio
 import gzip
-import zlib
-from collections.abc import AsyncIterator, Iterable, Iterator
-from contextlib import suppress
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Sequence
+from contextlib import AsyncExitStack, suppress
 from functools import partial
 from pathlib import Path
 
-import msgspec
-
 from vantra.api.signing_keys import SIGNING_KEY_PREFIX
+from vantra.cluster.backup_file import encode_frame, encode_header, iterate_pairs
 from vantra.cluster.backup_records import is_essential_key, verify_essential_records
 from vantra.cluster.errors import ClusterError
+from vantra.cluster.etcd.backup_pins import pin_for_backup
+from vantra.cluster.group_setup import check_group_count
 from vantra.cluster.key_rotation import build_retirement_puts
 from vantra.cluster.restored_hosts import HOSTS_KEY
-from vantra.cluster.store_format import READABLE_FORMATS, read_format
+from vantra.cluster.store_format import read_format
 from vantra.cluster.upgrade import ANNOUNCEMENT_PREFIX
+from vantra.coordinator.membership.election import EPOCH_KEY
 from vantra.coordinator.membership.node_registry import REGISTRY_PREFIX
 from vantra.coordinator.safety.restore import start_new_epoch
 from vantra.files import open_atomically
+from vantra.store.fleets import FLEET_HEAD_KEY
 from vantra.store.format import FORMAT_KEY, FORMAT_VALUE, RESTORING
+from vantra.store.group_identity import GROUP_IDENTITY_KEY
+from vantra.store.groups import gather_results
 from vantra.store.interface import (
     MAX_REQUEST_BYTES,
     MAX_TRANSACTION_OPERATIONS,
@@ -38,13 +41,16 @@ from vantra.store.interface import (
     StoreUnavailableError,
 )
 from vantra.store.mirror import RETRY_SECONDS
-from vantra.store.snapshot_reads import CURSOR_PIN_KEY, PIN_PREFIX, pin_revisions, retry_read
+from vantra.store.placement import FENCE_PREFIX, PER_GROUP_KEYS, find_group_index
+from vantra.store.snapshot_reads import CURSOR_PIN_KEY, PIN_PREFIX, retry_read
 
-_HEADERS = {value: b"vantra backup " + value + b"\n" for value in READABLE_FORMATS}
-_LENGTH_BYTES = 4
+# These claim that the groups have applied a fleet version, or have opened or closed a sweep's pairs.
+CUT_KEYS = (FLEET_HEAD_KEY, "sweep/control")
 _TARGET_PAGE_BYTES = 16 * 1024**2
 _MIN_PAGE_SIZE, _MAX_PAGE_SIZE = 16, 4096
 _FULL_STORE_TIMEOUT_SECONDS = 120.0  # For the defragmentation of each member in turn.
+
+_Batch = list[Put | Delete]
 
 
 class StoreNotEmptyError(ClusterError):
@@ -52,99 +58,158 @@ class StoreNotEmptyError(ClusterError):
         super().__init__("the store already has data; a restore needs an empty store on every node")
 
 
-async def write_backup(store: Store, path: Path) -> int:
+async def write_backup(control: Store, path: Path, groups: Sequence[Store] = ()) -> int:
     """Return the number of keys written. `path` appears only when it is complete."""
     if path.exists():
         raise ClusterError(f"backup file {path} already exists")
     if not path.parent.is_dir():
         raise ClusterError(f"directory {path.parent} of the backup file does not exist")
-    key_count, essential_puts = 0, list[Put]()
-    # Level 0: the snapshot must be read before its revision is compacted, and compression is the bottleneck.
+    stores, essential_puts, per_group_keys = [control, *groups], list[Put](), set[str]()
+
+    async def copy_store(store: Store, revision: int) -> int:
+        key_count = 0
+        async for entries in _iterate_snapshot(store, revision):
+            omitted_keys = per_group_keys if store is control else per_group_keys | {EPOCH_KEY}
+            pairs = [(x.key, x.value) for x in entries if _is_data_key(x.key) and x.key not in omitted_keys]
+            per_group_keys.update(key for key, _ in pairs if key in PER_GROUP_KEYS)
+            stream.write(encode_frame(pairs))
+            key_count += len(pairs)
+            essential_puts.extend(Put(key, value) for key, value in pairs if is_essential_key(key))
+        return key_count
+
+    # Level 0: the values are compressed already, and compression would be the bottleneck.
     with open_atomically(path) as file, gzip.GzipFile("", "wb", 0, file) as stream:
-        await retry_read(partial(store.get_range, FORMAT_KEY))  # The pin is not retried.
-        async with pin_revisions(store):
-            revision = (await retry_read(partial(store.get_range, FORMAT_KEY))).revision
-            stored_format = await retry_read(partial(read_format, store, revision))
+        async with AsyncExitStack() as pins:
+            for store in stores:
+                revision = await retry_read(partial(_read_revision, store))  # The pin is not retried.
+                await pins.enter_async_context(pin_for_backup(store, revision))
+            revisions = await retry_read(partial(_read_consistent_revisions, control, groups))
+            stored_format = await retry_read(partial(read_format, control, revisions[0]))
             if stored_format == RESTORING:
                 raise ClusterError("the store holds an incomplete restore")
-            # A restore migrates any backup, so it also completes an interrupted migration.
-            stream.write(_HEADERS.get(stored_format or FORMAT_VALUE, _HEADERS[FORMAT_VALUE]))
-            async for entries in _iterate_snapshot(store, revision):
-                pairs = [(entry.key, entry.value) for entry in entries if _is_data_key(entry.key)]
-                frame = msgspec.msgpack.encode(pairs)
-                stream.write(len(frame).to_bytes(_LENGTH_BYTES) + frame)
-                key_count += len(pairs)
-                essential_puts += [Put(key, value) for key, value in pairs if is_essential_key(key)]
+            if not groups:  # The client of a group checks this itself.
+                await retry_read(partial(check_group_count, control, 0))
+            stream.write(encode_header(stored_format))
+            key_counts = await gather_results(map(copy_store, stores, revisions))
         await verify_essential_records(essential_puts)
-    return key_count
+    return sum(key_counts)
+
+
+async def _read_revision(store: Store) -> int:
+    return (await store.get_range(FORMAT_KEY)).revision
+
+
+async def _read_consistent_revisions(control: Store, groups: Sequence[Store]) -> list[int]:
+    """Return the revision of `control`, and then that of each group, with `CUT_KEYS` constant across them.
+
+    The control etcd's is the latest, so it has every lease, round and fleet version that a group refers to.
+    """
+    while True:
+        entries = await control.get_many(CUT_KEYS) if groups else []
+        group_revisions = await gather_results(map(_read_revision, groups))
+        revision = await _read_revision(control)
+        if not groups or entries == await control.get_many(CUT_KEYS, revision=revision):
+            return [revision, *group_revisions]
 
 
 def verify_backup(path: Path, name: Path | None = None) -> int:
     """Read the whole file and return its number of keys. Errors name `name` if the file is its copy."""
-    return sum(map(len, _iterate_batches(path, name or path)))
+    return sum(1 for _ in _iterate_puts(path, name))
 
 
 async def verify_backup_records(path: Path) -> None:
     """Raise `ClusterError` if no node could use the backup. Earlier releases write such files."""
-    puts = (put for batch in _iterate_batches(path, path) for put in batch)
-    await verify_essential_records(x for x in puts if isinstance(x, Put) and is_essential_key(x.key))
+    await verify_essential_records(put for put in _iterate_puts(path) if is_essential_key(put.key))
 
 
 async def load_backup(
-    store: Store,
+    control: Store,
     path: Path,
     unix_time: float,
     retired_key_digests: Iterable[str] = (),
     *,
     is_private: bool = False,
     extra_puts: Iterable[Put] = (),
+    groups: Sequence[Store] = (),
+    bind_groups: Callable[[Compare], Awaitable[None]] | None = None,
 ) -> None:
     """Restore into a store that is empty or holds an interrupted restore. No coordinator may be running.
 
     If the store `is_private` to the nodes and has no format, its keys are those of a removed host's workers.
+    The content of `groups` is replaced, so `bind_groups(fence)` must raise if one has data of its own.
     """
     # This imports SciPy and Numba, which would delay each start of a node by a second.
     from vantra.store.migrations import migrate_keys
 
-    marker = await store.get(FORMAT_KEY)
+    marker = await control.get(FORMAT_KEY)
     is_replaceable = marker.value == RESTORING if marker else is_private
-    if not is_replaceable and (await store.get_range("", limit=1)).entries:
+    if not is_replaceable and (await control.get_range("", limit=1)).entries:
         raise StoreNotEmptyError
+    fence = await _clear_store(control, marker, GROUP_IDENTITY_KEY if groups else "")
+    if bind_groups:
+        await bind_groups(fence)
+    stores = [control, *groups]
+    fences = [fence] + [await _clear_store(x, await x.get(FORMAT_KEY), EPOCH_KEY) for x in groups]
+    await _load_batches(stores, fences, _iterate_batches(path, len(groups)))
+    for put in (*build_retirement_puts(retired_key_digests), *extra_puts):
+        await _commit_fenced(control, fence, [put])
+    await gather_results(migrate_keys(x, [y]) for x, y in zip(stores, fences, strict=True))
+    try:
+        await start_new_epoch(control, unix_time)
+    except ValueError as error:
+        raise ClusterError(f"cannot start a new token epoch: {error}") from error
+    for store, store_fence in reversed(list(zip(stores, fences, strict=True))):
+        await _commit_fenced(store, store_fence, [Put(FORMAT_KEY, FORMAT_VALUE)])
+
+
+async def _clear_store(store: Store, marker: Entry | None, kept_key: str) -> Compare:
+    """Replace `marker`, the format's entry, delete all other keys but `kept_key`, and return the fence."""
     fence = Compare(FORMAT_KEY, marker.revision if marker else 0)
     fence = Compare(FORMAT_KEY, await _commit_fenced(store, fence, [Put(FORMAT_KEY, RESTORING)]))
     async for entries in _iterate_snapshot(store):
-        deletes: list[Put | Delete] = [Delete(entry.key) for entry in entries if entry.key != FORMAT_KEY]
+        deletes: _Batch = [Delete(x.key) for x in entries if x.key not in (FORMAT_KEY, kept_key)]
         for offset in range(0, len(deletes), MAX_TRANSACTION_OPERATIONS):
             await _commit_fenced(store, fence, deletes[offset : offset + MAX_TRANSACTION_OPERATIONS])
     if marker:  # The interrupted load's revisions count toward the quota.
         with suppress(CompactedError):
-            await store.compact((await store.get_range(FORMAT_KEY)).revision)
-    for batch in _iterate_batches(path, path):
-        await _commit_when_space_is_free(store, fence, batch)
-    for put in (*build_retirement_puts(retired_key_digests), *extra_puts):
-        await _commit_fenced(store, fence, [put])
-    await migrate_keys(store, [fence])
+            await store.compact(await _read_revision(store))
+    return fence
+
+
+async def _load_batches(
+    stores: Sequence[Store], fences: Sequence[Compare], batches: Iterable[tuple[int, _Batch]]
+) -> None:
+    """Each store has one transaction in flight."""
+    commits: dict[int, asyncio.Task[None]] = {}
     try:
-        await start_new_epoch(store, unix_time)
-    except ValueError as error:
-        raise ClusterError(f"cannot start a new token epoch: {error}") from error
-    await _commit_fenced(store, fence, [Put(FORMAT_KEY, FORMAT_VALUE)])
+        for index, batch in batches:
+            if index in commits:
+                await commits[index]
+            commits[index] = asyncio.create_task(
+                _commit_when_space_is_free(stores[index], fences[index], batch)
+            )
+            await asyncio.sleep(0)
+        await asyncio.gather(*commits.values())
+    finally:
+        for commit in commits.values():
+            commit.cancel()
+        await asyncio.gather(*commits.values(), return_exceptions=True)
 
 
 def _is_data_key(key: str) -> bool:
-    return key not in (FORMAT_KEY, CURSOR_PIN_KEY, HOSTS_KEY) and not key.startswith(
-        (PIN_PREFIX, SIGNING_KEY_PREFIX, ANNOUNCEMENT_PREFIX, REGISTRY_PREFIX)
+    return key not in (FORMAT_KEY, CURSOR_PIN_KEY, HOSTS_KEY, GROUP_IDENTITY_KEY) and not key.startswith(
+        (PIN_PREFIX, SIGNING_KEY_PREFIX, ANNOUNCEMENT_PREFIX, REGISTRY_PREFIX, FENCE_PREFIX)
     )
 
 
-async def _commit_fenced(store: Store, fence: Compare, operations: list[Put | Delete]) -> int:
+async def _commit_fenced(store: Store, fence: Compare, operations: _Batch) -> int:
     revision = await store.commit([fence], operations)
     if revision is None:
         raise ClusterError("another restore or a running node changed the store during the restore")
     return revision
 
 
-async def _commit_when_space_is_free(store: Store, fence: Compare, operations: list[Put | Delete]) -> None:
+async def _commit_when_space_is_free(store: Store, fence: Compare, operations: _Batch) -> None:
     """Wait for the nodes to compact and defragment, because starting over needs more space again."""
     event_loop = asyncio.get_running_loop()
     deadline = event_loop.time() + _FULL_STORE_TIMEOUT_SECONDS
@@ -177,31 +242,29 @@ async def _iterate_snapshot(store: Store, revision: int = 0) -> AsyncIterator[li
         page_size = max(page_size, _MIN_PAGE_SIZE)
 
 
-def _verify_header(stream: gzip.GzipFile, path: Path) -> None:
-    if (header := stream.read(len(_HEADERS[FORMAT_VALUE]))) not in _HEADERS.values():
-        raise ClusterError(
-            f"backup file {path} has the header {header!r}; expected one of {[*_HEADERS.values()]}"
-        )
+def _iterate_puts(path: Path, name: Path | None = None) -> Iterator[Put]:
+    """An earlier release may have saved keys that are no data."""
+    return (Put(key, value) for key, value in iterate_pairs(path, name) if _is_data_key(key))
 
 
-def _iterate_batches(path: Path, name: Path) -> Iterator[list[Put | Delete]]:
-    batch: list[Put | Delete] = []
-    byte_count = 0
-    try:
-        with gzip.open(path) as stream:
-            _verify_header(stream, name)
-            # Only the read at the end of the file verifies gzip's checksum, so no length may end the loop.
-            while length_bytes := stream.read(_LENGTH_BYTES):
-                frame = stream.read(int.from_bytes(length_bytes))
-                for key, value in msgspec.msgpack.decode(frame, type=list[tuple[str, bytes]]):
-                    if not _is_data_key(key):  # The writer may be of an earlier release.
-                        continue
-                    size = len(key.encode()) + len(value)
-                    if len(batch) == MAX_TRANSACTION_OPERATIONS or byte_count + size > MAX_REQUEST_BYTES // 2:
-                        yield batch
-                        batch, byte_count = [], 0
-                    batch.append(Put(key, value))
-                    byte_count += size
-    except (gzip.BadGzipFile, EOFError, zlib.error, msgspec.DecodeError, UnicodeDecodeError) as error:
-        raise ClusterError(f"backup file {name} is damaged: {error}") from error
-    yield batch
+def _list_store_indexes(key: str, group_count: int) -> Sequence[int]:
+    """The control etcd has index 0, and the groups follow."""
+    if group_count and key in PER_GROUP_KEYS:
+        return range(1, group_count + 1)
+    group_index = find_group_index(key, group_count)
+    return [0 if group_index is None else group_index + 1]
+
+
+def _iterate_batches(path: Path, group_count: int) -> Iterator[tuple[int, _Batch]]:
+    """Yield transactions with the index of their store."""
+    batches, byte_counts = [_Batch() for _ in range(group_count + 1)], [0] * (group_count + 1)
+    for put in _iterate_puts(path):
+        size = len(put.key.encode()) + len(put.value)
+        for index in _list_store_indexes(put.key, group_count):
+            is_full = len(batches[index]) == MAX_TRANSACTION_OPERATIONS
+            if is_full or byte_counts[index] + size > MAX_REQUEST_BYTES // 2:
+                yield index, batches[index]
+                batches[index], byte_counts[index] = [], 0
+            batches[index].append(put)
+            byte_counts[index] += size
+    yield from enumerate(batches)

@@ -7,25 +7,29 @@ import re
 import shutil
 import tempfile
 import time
+from collections.abc import Sequence
 from contextlib import AsyncExitStack, ExitStack
 from pathlib import Path
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from vantra.cluster.backup import load_backup, verify_backup, verify_backup_records, write_backup
 from vantra.cluster.children import create_member_process
 from vantra.cluster.config import NodeConfig
 from vantra.cluster.errors import ClusterError
-from vantra.cluster.etcd.admin import MemberClient
+from vantra.cluster.etcd.admin import MemberClient, find_quorum_member
 from vantra.cluster.etcd.binary import locate_etcd
 from vantra.cluster.etcd.member_disk import MemberDisk, lock_data_directory
-from vantra.cluster.etcd.raft_log import read_log_state
+from vantra.cluster.etcd.raft_log import read_cluster_id, read_log_state
 from vantra.cluster.key_rotation import compute_key_digest, replace_signing_key
 from vantra.cluster.local import allocate_addresses
 from vantra.cluster.process import POLL_SECONDS
 from vantra.cluster.restored_hosts import build_hosts_put
 from vantra.files import open_atomically, read_replaceable_file, write_atomically
+from vantra.store.etcd import EtcdStore
 from vantra.store.etcd_gateway import EtcdGateway
+from vantra.store.group_identity import open_group_stores
 
 STAGED_DIGESTS_FILE = "staged.retired-keys"
 _DIGEST = re.compile(r"[0-9a-f]{64}")
@@ -48,52 +52,83 @@ def read_staged_key_digests(config: NodeConfig) -> list[str]:
 
 
 async def back_up_cluster(config: NodeConfig, path: Path) -> int:
-    store = config.open_store()
-    try:
-        return await write_backup(store, path)
-    finally:
-        await store.close()
+    return await _back_up_endpoints(config, [x.etcd_endpoints for x in (config, *config.groups)], path)
 
 
 async def back_up_stopped_member(config: NodeConfig, path: Path) -> int:
-    """Back up without a quorum: run a temporary copy of the member's data as a cluster of one."""
-    source = MemberDisk(config).get_current_copy()
-    if read_log_state(source) is None:
+    """Back up without a quorum, from each etcd's data in the data directory. Any other etcd must run."""
+    stores = [config, *config.groups]
+    has_data = [read_log_state(MemberDisk(x).get_current_copy()) is not None for x in stores]
+    if not any(has_data):
         raise ClusterError(f"data directory {config.data_directory} has no etcd data")
     async with AsyncExitStack() as resources:
         resources.enter_context(lock_data_directory(config.data_directory))
-        copy = Path(resources.enter_context(tempfile.TemporaryDirectory(dir=path.parent))) / "etcd"
-        shutil.copytree(source, copy)
-        (address,) = allocate_addresses(1, resources)
-        cluster = replace(config.cluster, nodes=(address,))
-        isolated = replace(
-            config,
-            settings=replace(config.settings, name=address.name, listen_host=address.host, cluster=cluster),
-        )
-        # Without peer certificates, the copy cannot reach the members that its log still names.
-        options = dict.fromkeys(["peer-cert-file", "peer-key-file", "peer-trusted-ca-file"], "")
-        options |= {"force-new-cluster": "true", "peer-auto-tls": "true"}
-        process = create_member_process(
-            isolated, locate_etcd(config.data_directory), copy, extra_options=options
-        )
-        resources.callback(process.kill)
-        process.start()
-        gateway = EtcdGateway(isolated.create_etcd_context())
-        resources.push_async_callback(gateway.close)
-        while not await MemberClient(gateway, address.etcd_client_url).has_quorum():
-            if not process.is_running:
-                raise ClusterError(f"etcd exited with code {process.exit_code} on a copy of {source}")
-            await asyncio.sleep(POLL_SECONDS)
-        return await back_up_cluster(isolated, path)
+        endpoints = [
+            [await _start_isolated_copy(store, path.parent, resources)]
+            if is_local and not (config.groups and await _has_running_quorum(store))
+            else store.etcd_endpoints
+            for store, is_local in zip(stores, has_data, strict=True)
+        ]
+        return await _back_up_endpoints(config, endpoints, path)
+
+
+async def _back_up_endpoints(config: NodeConfig, endpoints: Sequence[Sequence[str]], path: Path) -> int:
+    """`endpoints` has those of the control etcd, and then those of each data group."""
+    async with AsyncExitStack() as resources:
+        control = EtcdStore(endpoints[0], config.create_etcd_context())
+        groups = open_group_stores(control, endpoints[1:], config.create_etcd_context())
+        for store in (control, *groups):
+            resources.push_async_callback(store.close)
+        return await write_backup(control, path, groups)
+
+
+async def _has_running_quorum(config: NodeConfig) -> bool:
+    """Return whether the etcd of the stopped member runs. Its data is then as late as the other groups'."""
+    cluster_id = read_cluster_id(MemberDisk(config).get_current_copy())
+    gateway = EtcdGateway(config.create_etcd_context())
+    try:
+        member = await find_quorum_member([MemberClient(gateway, x) for x in config.etcd_endpoints])
+        return member is not None and (await member.get_status()).header.cluster_id == cluster_id
+    finally:
+        await gateway.close()
+
+
+async def _start_isolated_copy(config: NodeConfig, directory: Path, resources: AsyncExitStack) -> str:
+    """Run a temporary copy of the member's data as a cluster of one, and return its endpoint."""
+    source = MemberDisk(config).get_current_copy()
+    copy = Path(resources.enter_context(tempfile.TemporaryDirectory(dir=directory))) / "etcd"
+    shutil.copytree(source, copy)
+    (address,) = allocate_addresses(1, resources)
+    cluster = replace(config.cluster, nodes=(address,))
+    settings = replace(
+        config.settings, name=address.name, listen_host=address.host, address=UNSET, cluster=cluster
+    )
+    # Without peer certificates, the copy cannot reach the members that its log still names.
+    options = dict.fromkeys(["peer-cert-file", "peer-key-file", "peer-trusted-ca-file"], "")
+    options |= {"force-new-cluster": "true", "peer-auto-tls": "true"}
+    process = create_member_process(
+        replace(config, settings=settings), locate_etcd(config.data_directory), copy, extra_options=options
+    )
+    resources.callback(process.kill)
+    process.start()
+    gateway = EtcdGateway(config.create_etcd_context())
+    resources.push_async_callback(gateway.close)
+    while not await MemberClient(gateway, address.etcd_client_url).has_quorum():
+        if not process.is_running:
+            raise ClusterError(f"etcd exited with code {process.exit_code} on a copy of {source}")
+        await asyncio.sleep(POLL_SECONDS)
+    return address.etcd_client_url
 
 
 async def restore_cluster(config: NodeConfig, path: Path, *, keep_credentials: bool) -> int:
     """Load the backup into an external etcd, or stage it for the node's next start. Return its key count."""
     if config.is_coordinator_only:
-        raise ClusterError(f"{config.name} is a coordinator-only node; restore on a node from `vantra init`")
+        raise ClusterError(
+            f"{config.name} is a coordinator-only node; restore on {config.cluster.nodes[0].name}"
+        )
     with ExitStack() as resources:
         resources.enter_context(lock_data_directory(config.data_directory))
-        if not config.cluster.external_etcd and MemberDisk(config).get_current_copy().exists():
+        if any(MemberDisk(member).get_current_copy().exists() for member in config.local_members):
             raise ClusterError(
                 f"data directory {config.data_directory} has etcd data; "
                 "stop every node and move the files of each node's data directory away first"

@@ -90,12 +90,12 @@ async def _read_group_state(group: NodeConfig) -> _GroupState:
         await gateway.close()
 
 
-async def check_group_count(config: NodeConfig, control: Store) -> None:
-    """Raise `ClusterError` unless the complete store `control` has as many groups as `config`."""
+async def check_group_count(control: Store, group_count: int) -> None:
+    """Raise `ClusterError` unless the complete store `control` has `group_count` groups."""
     stored_count = len((await load_group_identity(control)).cluster_ids)
-    if stored_count != len(config.groups):
+    if stored_count != group_count:
         raise ClusterError(
-            f"the store has {stored_count} data groups, and node.json has {len(config.groups)}; install this "
+            f"the store has {stored_count} data groups, and node.json has {group_count}; install this "
             "node's current directory, or restore a backup to change the number of groups"
         )
 
@@ -108,7 +108,7 @@ async def monitor_group_count(config: NodeConfig) -> None:
             with suppress(StoreError):
                 while True:
                     if (entry := await store.get(FORMAT_KEY)) and entry.value == FORMAT_VALUE:
-                        await check_group_count(config, store)
+                        await check_group_count(store, len(config.groups))
                     await asyncio.sleep(CHECK_INTERVAL_SECONDS)
         finally:
             await store.close()

@@ -28,7 +28,7 @@ from vantra.cluster.etcd.member import MemberSupervisor
 from vantra.cluster.etcd.member_disk import MemberDisk, lock_data_directory
 from vantra.cluster.etcd.recovery_rules import MemberState, NodeReport
 from vantra.cluster.etcd.reports import ReportExchange
-from vantra.cluster.group_setup import bind_groups, check_group_count, monitor_group_count
+from vantra.cluster.group_setup import bind_groups, check_group_count, monitor_group_count, open_groups
 from vantra.cluster.joining import maintain_registration
 from vantra.cluster.key_rotation import NodeKey
 from vantra.cluster.process import ManagedProcess
@@ -184,7 +184,7 @@ async def _prepare_store(
                     exchange.local.has_pending_restore = False
                 stored_format = await read_format(store)
                 if stored_format == FORMAT_VALUE:
-                    await check_group_count(config, store)
+                    await check_group_count(store, len(config.groups))
                     await key.check_key(store)
                     break
                 if config.is_coordinator_only and not is_initialized.is_set():
@@ -194,7 +194,7 @@ async def _prepare_store(
                     if is_initialized.is_set():  # Its workers are already using the store.
                         marker_path.unlink()
                         raise ClusterError("an earlier release has restored the store; start this node again")
-                    await check_group_count(config, store)
+                    await check_group_count(store, len(config.groups))
                     await key.check_key(store)
                     peer_names = [peer.name for peer in config.peers if peer.name not in lost_names]
                     await StoreUpgrade(store, config.name, peer_names).run()
@@ -235,7 +235,16 @@ def _allows_initialization(config: NodeConfig, report: NodeReport) -> bool:
 async def _load_staged_backup(config: NodeConfig, store: Store) -> None:
     path = get_staged_backup_path(config)
     try:
-        await load_backup(store, path, time.time(), read_staged_key_digests(config), is_private=True)
+        async with open_groups(config, store) as groups:
+            await load_backup(
+                store,
+                path,
+                time.time(),
+                read_staged_key_digests(config),
+                is_private=True,
+                groups=groups,
+                bind_groups=partial(bind_groups, config, store),
+            )
         logger.info("restored the backup; every resource is quarantined")
     except StoreNotEmptyError as error:
         logger.error("discarding the staged copy of the backup: %s", error)

@@ -19,6 +19,7 @@ _NAME_PARSERS: dict[str, Callable[[str], str | None]] = {
     "receiver": str,
     "demand": str,
     "coupling": str,
+    "coupling-copy": str,  # Of an earlier format. Its migration reads `coupling/` in the same store.
     "status": str,
     "evidence-root": str,
     "verdicts": lambda rest: rest.rpartition("/")[0],

@@ -1,6 +1,7 @@
 """Discard etcd's old revisions: after the retention, or early once they have enlarged the database.
 
-An export or a backup pins its revision against early compactions, and must read it within the retention.
+An export pins its revision against early compactions, and must read it within the retention. A backup's pin
+limits every compaction, unless space is urgent.
 A compaction scans the whole database, and delays every write meanwhile. So a large database is compacted
 when a round's last lease has closed, unless it is a data group, in which no grant writes.
 """
@@ -13,6 +14,7 @@ from typing import NamedTuple
 
 from vantra.cluster.config import NodeConfig
 from vantra.cluster.etcd.admin import MemberClient, find_quorum_member
+from vantra.cluster.etcd.backup_pins import BACKUP_PIN_PREFIX
 from vantra.store.etcd_gateway import EtcdGateway
 from vantra.store.interface import Compare, Delete, Store, StoreError
 from vantra.store.leases import SENDER_LOCK_PREFIX
@@ -28,6 +30,7 @@ MAX_GROWTH_FACTOR = 1.1
 # An early compaction leaves a watch or a read without a pin the time to fail over, and to read the database.
 MIN_RETENTION_SECONDS = 5
 READ_BYTES_PER_SECOND = 20e6
+BACKUP_PIN_SECONDS = 90  # From its last renewal until it expires.
 LEASE_CHECK_SECONDS = 3
 MAX_DELAY_SECONDS = 300
 # Above this fraction of the quota, space matters more than latency.
@@ -53,7 +56,7 @@ class Compactor:
         revision = (await self._store.get_range(_PROBE_KEY, limit=1)).revision
         self._samples.appendleft(_Sample(revision, used_bytes))
 
-    async def compact_history(self) -> None:
+    async def compact_history(self, *, is_urgent: bool = False) -> None:
         """Raise `CompactedError` if any node has compacted within the interval between compactions."""
         samples = list(self._samples)  # All precede the read of the pins.
         used_bytes = samples[0].used_bytes
@@ -61,7 +64,9 @@ class Compactor:
         retention_seconds: float = LARGE_DATABASE_RETENTION_SECONDS if is_large else RETENTION_SECONDS
         interval_seconds: float = INTERVAL_SECONDS
         has_grown = used_bytes > MAX_GROWTH_FACTOR * min(sample.used_bytes for sample in samples)
-        max_early_revision = await self._read_max_early_revision(retention_seconds) if has_grown else 0
+        max_early_revision = 0
+        if has_grown and not self._is_shared:
+            max_early_revision = await self._read_max_revision(PIN_PREFIX, retention_seconds)
         if max_early_revision:
             read_seconds = used_bytes / READ_BYTES_PER_SECOND
             retention_seconds = min(retention_seconds, MIN_RETENTION_SECONDS + read_seconds)
@@ -71,16 +76,16 @@ class Compactor:
         if (previous_index := index + _count_samples(interval_seconds)) < len(samples):
             await self._store.get(_PROBE_KEY, revision=samples[previous_index].revision)
             revision = samples[index].revision
+            if not is_urgent:
+                revision = min(revision, await self._read_max_revision(BACKUP_PIN_PREFIX, BACKUP_PIN_SECONDS))
             await self._store.compact(min(revision, max_early_revision or revision))
 
-    async def _read_max_early_revision(self, retention_seconds: float) -> int:
-        """Return 0 to forbid early compactions. Delete expired pins."""
-        if self._is_shared:
-            return 0
+    async def _read_max_revision(self, pin_prefix: str, retention_seconds: float) -> int:
+        """Return 0 to forbid early compactions. Delete the pins that are older than `retention_seconds`."""
         revision = self._samples[0].revision
         index = _count_samples(retention_seconds + CURSOR_PIN_INTERVAL_SECONDS)
         expired_revision = self._samples[index].revision if index < len(self._samples) else 0
-        for pin in (await self._store.get_range(PIN_PREFIX)).entries:
+        for pin in (await self._store.get_range(pin_prefix)).entries:
             if pin.revision > expired_revision or not await self._store.commit(
                 [Compare(pin.key, pin.revision)], [Delete(pin.key)]
             ):
@@ -122,7 +127,7 @@ async def compact_periodically(config: NodeConfig) -> None:
                     await compactor.sample_revision(used_bytes)
                     is_urgent = used_bytes > URGENT_QUOTA_FRACTION * config.cluster.quota_bytes
                     if used_bytes <= LARGE_DATABASE_BYTES or is_urgent or config.group_index is not None:
-                        await compactor.compact_history()
+                        await compactor.compact_history(is_urgent=is_urgent)
                     elif deferred is None or deferred.done():
                         deferred = asyncio.create_task(compact_after_round())
     finally:
