@@ -20,6 +20,7 @@ from vantra.simulation.faults.invariants import Violation
 from vantra.simulation.faults.runner import run_schedule
 from vantra.simulation.faults.schedule import (
     FaultSchedule,
+    add_data_groups,
     generate_change_schedule,
     generate_partitioned_schedule,
     generate_readback_schedule,
@@ -32,10 +33,11 @@ POOLED_COUNTS = ("false_detections", "uncoupled_pairs", "misses", "relevant_pair
 
 
 def run_seed(
-    generate: Callable[[int], FaultSchedule], is_scripted: bool, seed: int
+    generate: Callable[[int], FaultSchedule], is_scripted: bool, has_groups: bool, seed: int
 ) -> tuple[list[Violation], Counter[str]]:
     try:
-        result = run_schedule(generate(seed), uses_scripted_detector=is_scripted)
+        schedule = add_data_groups(generate(seed)) if has_groups else generate(seed)
+        result = run_schedule(schedule, uses_scripted_detector=is_scripted)
     except Exception:
         return [Violation("exception", traceback.format_exc())], Counter()
     counts = Counter({name: getattr(result.score, name) for name in POOLED_COUNTS})
@@ -60,6 +62,7 @@ def main() -> int:
     variants.add_argument("--readback", action="store_true", help="Add slow and failing read-backs.")
     variants.add_argument("--changes", action="store_true", help="Add fleet changes.")
     variants.add_argument("--partitions", action="store_true", help="Use tiny partitions, with failovers.")
+    parser.add_argument("--groups", action="store_true", help="Add data groups and their outages.")
     parser.add_argument("--scripted-detector", action="store_true", help="Faster, and has no error rates.")
     arguments = parser.parse_args()
     generate = generate_readback_schedule if arguments.readback else generate_schedule
@@ -73,7 +76,9 @@ def main() -> int:
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)
     with ProcessPoolExecutor(arguments.processes) as pool:
         for seed, (violations, counts) in zip(
-            seeds, pool.map(partial(run_seed, generate, arguments.scripted_detector), seeds), strict=True
+            seeds,
+            pool.map(partial(run_seed, generate, arguments.scripted_detector, arguments.groups), seeds),
+            strict=True,
         ):
             totals.update(counts, failed_schedules=bool(violations))
             for check, detail in {v.check: v.detail for v in reversed(violations)}.items():

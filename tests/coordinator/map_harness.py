@@ -18,6 +18,7 @@ from vantra.coordinator.tasks import run_inline
 from vantra.fleet.model import Channel
 from vantra.protocol.sweeps import Sweep, SweepState
 from vantra.store.fleets import FleetRecord
+from vantra.store.groups import combine_stores, wrap_stores
 from vantra.store.history import (
     HistoryRecord,
     HistoryRepository,
@@ -70,14 +71,15 @@ class MapNode:
         self.sweeps = SweepService(store, self.fleets, rounds, clock, audit, run_inline)
 
     async def run(self):
-        await asyncio.gather(self.fleets.run(), self.snapshots.run(), self.snapshots.heads.run())
+        await asyncio.gather(self.fleets.run(), self.snapshots.run(), self.snapshots.serve_heads(bool))
 
 
 @asynccontextmanager
-async def open_nodes():
-    store, clock = MemoryStore(), ServiceClock(MonotonicClock(), lambda: 1e9, 0.0)
+async def open_nodes(groups=()):
+    store = combine_stores(MemoryStore(), groups)
+    clock = ServiceClock(MonotonicClock(), lambda: 1e9, 0.0)
     audit = AuditLog(store, clock, random.Random(1))
-    nodes = [MapNode(store, clock, audit), MapNode(LaggingStore(store), clock, audit)]
+    nodes = [MapNode(store, clock, audit), MapNode(wrap_stores(store, LaggingStore), clock, audit)]
     async with asyncio.TaskGroup() as group:
         tasks = [group.create_task(node.run()) for node in nodes]
         await nodes[0].fleets.apply_fleet(FLEET)

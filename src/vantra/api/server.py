@@ -58,6 +58,8 @@ from vantra.detection.analysis import compile_detector
 from vantra.planning.rounds.planner import compile_planner
 from vantra.store.etcd import EtcdStore
 from vantra.store.gated import GatedStore
+from vantra.store.group_identity import open_group_stores
+from vantra.store.groups import combine_stores
 from vantra.store.interface import Store
 from vantra.store.items import ItemStore
 from vantra.store.undo_log import UndoLog
@@ -251,11 +253,15 @@ async def _run_worker(settings: ServerSettings) -> None:
         progress_seconds=settings.etcd_progress_seconds,
         on_other_cluster=has_other_cluster.set,
     )
+    control = GatedStore(store, Path(settings.store_marker_file)) if settings.store_marker_file else store
+    groups = open_group_stores(
+        control, settings.data_group_endpoints, etcd_context, settings.etcd_progress_seconds
+    )
     monitors = [asyncio.create_task(x) for x in (monitor_epoch(), monitor_cluster_id())]
     try:
         async with open_worker(
             settings,
-            GatedStore(store, Path(settings.store_marker_file)) if settings.store_marker_file else store,
+            combine_stores(control, groups),
             store.probe_preferred_member if settings.has_etcd_member else None,
             store.get_access_error,
         ):
@@ -265,7 +271,8 @@ async def _run_worker(settings: ServerSettings) -> None:
     finally:
         for monitor in monitors:
             monitor.cancel()
-        await store.close()
+        for client in (store, *groups):
+            await client.close()
 
 
 def _load_kernels(compile_kernels: Callable[[], None], state_directory: Path) -> None:

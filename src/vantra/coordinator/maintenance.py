@@ -1,7 +1,7 @@
 """The leader's background work on leases. No promise depends on when it runs."""
 
 import asyncio
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Sequence
 from contextlib import suppress
 
 from vantra.clock import sleep_for
@@ -14,6 +14,7 @@ from vantra.coordinator.plans import Plans
 from vantra.coordinator.safety.leases import Leases
 from vantra.coordinator.safety.quarantines import Quarantines
 from vantra.coordinator.scale import LARGE_LOOP_COUNT
+from vantra.store.groups import list_stores
 from vantra.store.interface import MAX_TRANSACTION_OPERATIONS, Delete, Store, StoreError
 from vantra.store.leases import (
     INCIDENT_PREFIX,
@@ -71,27 +72,38 @@ class Maintenance:
     async def delete_old_records(self) -> None:
         """Delete the records of finished rounds without an open lease, and old incidents."""
         await self._commit_deletes(self._list_incident_deletes())
+        control, *groups = list_stores(self._store)
+        await self._delete_round_records(
+            control, (LEASE_PREFIX, HOLD_PREFIX, ALIGNMENT_PREFIX, REPORT_PREFIX)
+        )
+        for group in groups:
+            with suppress(StoreError):
+                await self._delete_round_records(group, (REPORT_PREFIX,))
+
+    async def _delete_round_records(self, store: Store, prefixes: Sequence[str]) -> None:
         finished = [
             (prefix, round_id)
-            for prefix in (LEASE_PREFIX, HOLD_PREFIX, ALIGNMENT_PREFIX, REPORT_PREFIX)
-            async for round_id in self._iterate_round_ids(prefix)
+            for prefix in prefixes
+            async for round_id in _iterate_round_ids(store, prefix)
             if round_id != RESTORE_ROUND_ID
             and self._plans.get_round(round_id) is None
             and await self._plans.feed.load_round(round_id) is None
         ]
-        if finished:  # No lease can be granted in these rounds any more, so this list is complete.
-            open_ids = set(map(parse_round_id, await self._leases.repository.list_open_experiment_ids()))
-            for prefix, round_id in finished:
-                if prefix != LEASE_PREFIX or round_id not in open_ids:
-                    await self._delete_prefix(f"{prefix}{round_id}-")
+        open_ids = set[int]()
+        if finished and LEASE_PREFIX in prefixes:
+            # No lease can be granted in these rounds any more, so this list is complete.
+            open_ids.update(map(parse_round_id, await self._leases.repository.list_open_experiment_ids()))
+        for prefix, round_id in finished:
+            if prefix != LEASE_PREFIX or round_id not in open_ids:
+                await self._delete_prefix(store, f"{prefix}{round_id}-")
 
-    async def _delete_prefix(self, prefix: str) -> None:
+    async def _delete_prefix(self, store: Store, prefix: str) -> None:
         """Delete in small transactions.
 
         One transaction of many keys stalls etcd, and permanently enlarges a buffer that etcd 3.5 copies for
         each read after a write.
         """
-        async for page in iterate_pages(self._store, prefix):
+        async for page in iterate_pages(store, prefix):
             await self._commit_deletes([Delete(entry.key) for entry in page.entries])
 
     async def _commit_deletes(self, deletes: list[Delete]) -> None:
@@ -132,9 +144,10 @@ class Maintenance:
                 deletes.append(Delete(INCIDENT_PREFIX + name))
         return deletes
 
-    async def _iterate_round_ids(self, prefix: str) -> AsyncIterator[int]:
-        start_after = ""
-        while entries := (await self._store.get_range(prefix, start_after=start_after, limit=1)).entries:
-            round_id = entries[0].key.removeprefix(prefix).partition("-")[0]
-            yield int(round_id)
-            start_after = f"{prefix}{round_id}."  # "." follows "-" and precedes every digit.
+
+async def _iterate_round_ids(store: Store, prefix: str) -> AsyncIterator[int]:
+    start_after = ""
+    while entries := (await store.get_range(prefix, start_after=start_after, limit=1)).entries:
+        round_id = entries[0].key.removeprefix(prefix).partition("-")[0]
+        yield int(round_id)
+        start_after = f"{prefix}{round_id}."  # "." follows "-" and precedes every digit.

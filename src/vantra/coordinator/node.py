@@ -74,6 +74,7 @@ from vantra.coordinator.sweeps.rounds import SweepRounds
 from vantra.coordinator.tasks import RequestTasks, RunBlocking, run_inline, supervise_job
 from vantra.coordinator.timing import CoordinatorTiming
 from vantra.protocol.messages import CoordinatorMessage
+from vantra.store.groups import wrap_stores
 from vantra.store.history import HistoryRepository
 from vantra.store.interface import Compare, Store
 from vantra.store.items import ItemStore
@@ -115,7 +116,7 @@ class Coordinator:
         """
         self.timing = timing = timing or CoordinatorTiming()
         self.node_id = node_id
-        store = AuditedStore(store)
+        store = wrap_stores(store, AuditedStore)
         self.store: Store = store
         control_store = ClassifiedStore(store, TrafficClass.CONTROL)
         guardrail_store = ClassifiedStore(store, TrafficClass.GUARDRAIL)
@@ -349,7 +350,7 @@ class Coordinator:
         try:
             async with asyncio.TaskGroup() as group:
                 group.create_task(self.election.run(self._lead_cluster))
-                group.create_task(self.snapshots.heads.run(self._analyzer.has_backlog))
+                group.create_task(self.snapshots.serve_heads(self._analyzer.has_backlog))
                 for service in (
                     self.fleets,
                     self.rounds,

@@ -5,6 +5,7 @@ from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Generic, NamedTuple, TypeVar
 
+from vantra.store.groups import GroupedStore, gather_results, list_stores
 from vantra.store.interface import Compare, Delete, Entry, Put, Store, StoreError
 from vantra.store.limits import validate_transaction
 
@@ -104,6 +105,8 @@ class BatchingStore:
 
     def __init__(self, store: Store, concurrency: int = 1, batch_size: int = BATCH_SIZE) -> None:
         """With a `concurrency` above 1, that many batches are in flight, and commits may be reordered."""
+        if isinstance(store, GroupedStore):
+            raise TypeError("a store with data groups needs `create_batching_store`")
         self._concurrency = concurrency
         self.get_range, self.watch = store.get_range, store.watch
         self.compact, self.close, self.open_members = store.compact, store.close, store.open_members
@@ -146,3 +149,19 @@ class BatchingStore:
             return await asyncio.gather(*(self._store.commit(*transaction) for transaction in transactions))
         halves = await asyncio.gather(self._commit_batch(first), self._commit_batch(second))
         return [*halves[0], *halves[1]]
+
+
+class GroupedBatchingStore(GroupedStore):
+    """Each store has its own batches, so none waits for another store."""
+
+    def __init__(self, stores: Sequence[BatchingStore]) -> None:
+        super().__init__(stores[0], stores[1:])
+        self._stores = stores
+
+    async def run(self) -> None:
+        await gather_results(store.run() for store in self._stores)
+
+
+def create_batching_store(store: Store, concurrency: int = 1) -> BatchingStore | GroupedBatchingStore:
+    stores = [BatchingStore(x, concurrency) for x in list_stores(store)]
+    return GroupedBatchingStore(stores) if len(stores) > 1 else stores[0]

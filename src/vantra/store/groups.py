@@ -14,6 +14,7 @@ from vantra.store.interface import Change, Compare, Delete, Entry, Page, Put, St
 from vantra.store.placement import PER_GROUP_KEYS, compute_group_index, find_group_index, is_group_key
 
 Result = TypeVar("Result")
+Revisions = tuple[int, ...]  # One for each of several stores.
 
 
 async def gather_results(calls: Iterable[Awaitable[Result]]) -> list[Result]:

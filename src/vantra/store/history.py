@@ -14,6 +14,7 @@ from vantra.protocol.sweeps import Sweep, SweepState
 from vantra.protocol.verdicts import Verdict
 from vantra.store.chunks import list_chunked_deletes, load_chunked, save_chunked
 from vantra.store.codec import Codec, SkipCorruptRecord
+from vantra.store.groups import list_stores
 from vantra.store.interface import Compare, Delete, Put, Store
 from vantra.store.mirror import decode_readable, load_prefix, load_readable
 
@@ -25,6 +26,7 @@ LOOPS_PER_SHARD = 1000
 MAX_SHARD_COUNT = 48  # One transaction deletes all shards of a map.
 
 _RECORD_PREFIX = "history/sweep/"
+_EXPIRED_PREFIX = "history/expired/"  # Sweeps without a record whose shards may remain in the data groups.
 _WEEK_SECONDS = 7 * 24 * 3600
 
 
@@ -160,13 +162,24 @@ class HistoryRepository:
         stored_ids = {int(entry.key.removeprefix(_RECORD_PREFIX)) for entry in entries}
         last_expired_id = max(expired, default=0)
         expired += sorted(x for x in stored_ids - {r.sweep.id for r in records} if x < last_expired_id)
+        control, *groups = list_stores(self._store)
         for sweep_id in expired:
-            deletes = [Delete(_get_record_key(sweep_id))]
-            # An interrupted save for a larger fleet may have left more shards than the record counts.
-            for index in range(MAX_SHARD_COUNT):
-                deletes += list_chunked_deletes(_get_shard_key(sweep_id, index))
-            await self._store.commit([fence], deletes)
+            record_delete = Delete(_get_record_key(sweep_id))
+            if groups:
+                await control.commit([fence], [record_delete, Put(f"{_EXPIRED_PREFIX}{sweep_id}", b"")])
+            else:
+                await control.commit([fence], [record_delete, *_list_shard_deletes(sweep_id)])
+        for marker in (await control.get_range(_EXPIRED_PREFIX)).entries if groups else ():
+            for group in groups:
+                await group.commit([], _list_shard_deletes(int(marker.key.removeprefix(_EXPIRED_PREFIX))))
+            await control.commit([], [Delete(marker.key)])
         return [record for record in records if record.sweep.id not in expired]
+
+
+def _list_shard_deletes(sweep_id: int) -> list[Delete]:
+    """An interrupted save for a larger fleet may have left more shards than the record counts."""
+    keys = (_get_shard_key(sweep_id, index) for index in range(MAX_SHARD_COUNT))
+    return [delete for key in keys for delete in list_chunked_deletes(key)]
 
 
 def _build_missing_error(sweep_id: int) -> LookupError:

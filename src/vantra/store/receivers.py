@@ -9,7 +9,7 @@ The evidence is a bundle of items outside etcd. It is written before the compare
 
 import asyncio
 import logging
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from urllib.parse import quote
 
@@ -27,6 +27,15 @@ from vantra.store.chunks import (
     save_compressed,
 )
 from vantra.store.codec import Codec, SkipCorruptRecord, StoredFormatError
+from vantra.store.groups import (
+    GroupedStore,
+    Revisions,
+    find_data_index,
+    gather_results,
+    list_data_stores,
+    revoke_stale_fences,
+    split_receivers,
+)
 from vantra.store.interface import (
     MAX_REQUEST_BYTES,
     MAX_TRANSACTION_OPERATIONS,
@@ -70,6 +79,8 @@ _TRACE_CODEC = Codec(EvidenceTrace)
 _MANIFEST_OPERATION_COUNT = 3
 _KEY_BYTES = 300  # Upper bound for one operation.
 
+Revision = int | Revisions  # Of one store, or by data group. 0 is the current one.
+
 
 class VerdictOrderError(Exception):
     """A save would replace a pair's verdict with an older one."""
@@ -102,6 +113,10 @@ class MapEntry(msgspec.Struct, frozen=True, gc=False):
 
     record: Entry
     verdict_parts: VerdictParts
+
+    @property
+    def receiver(self) -> str:
+        return self.record.key.removeprefix(RECEIVER_PREFIX)
 
 
 class ReceiverWrite(msgspec.Struct, frozen=True, array_like=True):
@@ -225,7 +240,9 @@ class ReceiverRepository:
     async def load_receiver_and_key(
         self, receiver_id: str, key: str
     ) -> tuple[EncodedReceiver | None, Entry | None]:
-        """Like `load_encoded_receivers`, and also return the entry of `key` at the same revision."""
+        """Like `load_encoded_receivers`, and also return an entry of `key` that is not older."""
+        if isinstance(self.store, GroupedStore):
+            return (await self.load_encoded_receivers([receiver_id]))[0], await self.store.get(key)
         entries = await self._reader.read_groups([[*_list_state_keys(receiver_id), key]])
         return await self._resolve_entries(entries, receiver_id), entries.get(key)
 
@@ -238,19 +255,28 @@ class ReceiverRepository:
             else base
         )
 
-    async def load_map_entries(self, receiver_ids: Sequence[str], *, revision: int = 0) -> list[MapEntry]:
+    async def load_map_entries(
+        self, receiver_ids: Sequence[str], *, revision: Revision = 0
+    ) -> list[MapEntry]:
         """Return the entries that exist."""
-        entries = await self._reader.read_groups(list(map(_list_map_keys, receiver_ids)), revision)
+        entries = await self._read_snapshot(receiver_ids, _list_map_keys, revision)
         return [entry for name in receiver_ids if (entry := _build_map_entry(entries, name))]
 
-    async def load_inline_entries(self, receiver_ids: Sequence[str], revision: int) -> list[MapEntry]:
+    async def load_inline_entries(self, receiver_ids: Sequence[str], revision: Revision) -> list[MapEntry]:
         """Like `load_map_entries`, but decoding the result needs no further read."""
         return [
-            replace(entry, record=await inline_chunks(self.store, entry.record, revision))
+            replace(
+                entry,
+                record=await inline_chunks(
+                    self.store, entry.record, self._select_revision(entry.receiver, revision)
+                ),
+            )
             for entry in await self.load_map_entries(receiver_ids, revision=revision)
         ]
 
-    async def load_map_states(self, receiver_ids: Sequence[str], *, revision: int = 0) -> list[ReceiverState]:
+    async def load_map_states(
+        self, receiver_ids: Sequence[str], *, revision: Revision = 0
+    ) -> list[ReceiverState]:
         """Return the states that exist, without their evidence.
 
         A snapshot must be complete, so with `revision` a corrupt state raises `StoredFormatError`.
@@ -258,21 +284,26 @@ class ReceiverRepository:
         """
         entries = await self.load_map_entries(receiver_ids, revision=revision)
         return [
-            await (self.resolve_state(entry, revision) if revision else self._resolve_current_state(entry))
+            await (
+                self.resolve_state(entry, revision)
+                if self._select_revision(entry.receiver, revision)
+                else self._resolve_current_state(entry)
+            )
             for entry in entries
         ]
 
-    async def resolve_state(self, entry: MapEntry, revision: int) -> ReceiverState:
+    async def resolve_state(self, entry: MapEntry, revision: Revision) -> ReceiverState:
         """Decode an entry that was read at `revision`, without its evidence."""
+        revision = self._select_revision(entry.receiver, revision)
         data = await resolve_chunked(self.store, entry.record.key, entry.record.value, revision)
         return decode_map_state(data, entry.verdict_parts)
 
     async def load_pair_codes(
-        self, receiver_ids: Sequence[str], *, revision: int = 0
+        self, receiver_ids: Sequence[str], *, revision: Revision = 0
     ) -> list[dict[str, int]]:
         """Return, for each receiver, the codes of `vantra.store.pair_codes` by sender."""
-        keys = [_STATUS_PREFIX + receiver for receiver in receiver_ids]
-        entries = map((await self._reader.read_groups([[key] for key in keys], revision)).get, keys)
+        stored = await self._read_snapshot(receiver_ids, lambda x: [_STATUS_PREFIX + x], revision)
+        entries = (stored.get(_STATUS_PREFIX + x) for x in receiver_ids)
         return [
             await self._resolve_codes(receiver, entry, revision) if entry else {}
             for receiver, entry in zip(receiver_ids, entries, strict=True)
@@ -284,15 +315,20 @@ class ReceiverRepository:
             return decode_couplings(value)
         return [x for state in await self.load_map_states([receiver]) for x in state.verdicts if x.coupled]
 
-    async def load_trace(self, verdict: Verdict, *, revision: int = 0) -> EvidenceTrace | None:
+    async def load_trace(self, verdict: Verdict, *, revision: Revision = 0) -> EvidenceTrace | None:
+        revision = self._select_revision(verdict.receiver, revision)
         entry = await self.store.get(_get_trace_key(verdict.receiver, verdict.sender), revision=revision)
         trace = decode_optional(entry, lambda value: _TRACE_CODEC.decode(decompress_value(value)))
         return trace if trace and trace.token in verdict.tokens else None
 
-    async def write_demand_barrier(self, fence: Compare) -> int | None:
-        """Return a revision at which a mirror of `DEMAND_PREFIX` has every earlier save."""
-        empty_demand = encode_demand(ReceiverDemand("", 0, 0, 0, 0, 0, 0, b""))
-        return await self.store.commit([fence], [Put(f"{DEMAND_PREFIX}~barrier", empty_demand)])
+    async def write_demand_barrier(self, fence: Compare) -> list[int | None]:
+        """Return, by data group, a revision at which a mirror of `DEMAND_PREFIX` has every earlier save.
+
+        No save follows whose compares were false at the call, such as one of a finished round.
+        """
+        await revoke_stale_fences(self.store)
+        put = Put(f"{DEMAND_PREFIX}~barrier", encode_demand(ReceiverDemand("", 0, 0, 0, 0, 0, 0, b"")))
+        return await gather_results(x.commit([fence], [put]) for x in list_data_stores(self.store))
 
     async def save_receiver(
         self,
@@ -338,6 +374,23 @@ class ReceiverRepository:
                 await self.store.commit([Compare(key, revision)], batch)
         return revision
 
+    def _select_revision(self, receiver: str, revision: Revision) -> int:
+        return revision if isinstance(revision, int) else revision[find_data_index(self.store, receiver)]
+
+    async def _read_snapshot(
+        self, receiver_ids: Sequence[str], list_keys: Callable[[str], list[str]], revision: Revision
+    ) -> dict[str, Entry]:
+        if isinstance(revision, int):
+            return await self._reader.read_groups(list(map(list_keys, receiver_ids)), revision)
+        stores = list_data_stores(self.store)
+        results = await gather_results(
+            self._reader.replace_store(stores[index]).read_groups(
+                list(map(list_keys, share)), revision[index]
+            )
+            for index, share in split_receivers(self.store, receiver_ids).items()
+        )
+        return {key: entry for entries in results for key, entry in entries.items()}
+
     async def _resolve_entries(self, entries: dict[str, Entry], receiver_id: str) -> EncodedReceiver | None:
         if (entry := _build_map_entry(entries, receiver_id)) is None:
             return None
@@ -364,7 +417,8 @@ class ReceiverRepository:
 
     async def _load_intact_copy(self, entry: MapEntry) -> tuple[bytes, VerdictParts] | None:
         """Ask each member, because a save of a recovered state would replace the intact copies too."""
-        receiver = entry.record.key.removeprefix(RECEIVER_PREFIX)
+        receiver = entry.receiver
+        group = list_data_stores(self.store)[find_data_index(self.store, receiver)]
 
         async def load_copy(member: Store) -> tuple[bytes, VerdictParts] | None:
             repository = ReceiverRepository(member)
@@ -379,14 +433,14 @@ class ReceiverRepository:
                 await member.close()
             return None
 
-        return next(filter(None, await asyncio.gather(*map(load_copy, self.store.open_members()))), None)
+        return next(filter(None, await asyncio.gather(*map(load_copy, group.open_members()))), None)
 
     async def _resolve_current_state(self, entry: MapEntry) -> ReceiverState:
         with SkipCorruptRecord(entry.record.key):
             return await self.resolve_state(entry, entry.record.revision)
         return await self._recover_state(entry)
 
-    async def _resolve_codes(self, receiver: str, entry: Entry, revision: int) -> dict[str, int]:
+    async def _resolve_codes(self, receiver: str, entry: Entry, revision: Revision) -> dict[str, int]:
         with SkipCorruptRecord(entry.key):
             return _decode_codes(entry.value)
         states = await self.load_map_states([receiver], revision=revision)

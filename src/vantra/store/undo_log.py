@@ -105,6 +105,9 @@ class SnapshotReader:
         self._store = store
         self._read_versions = read_versions
 
+    def replace_store(self, store: Store) -> "SnapshotReader":
+        return SnapshotReader(store, self._read_versions)
+
     async def read_groups(self, groups: Sequence[KeyGroup], revision: int = 0) -> dict[str, Entry]:
         """Return the entries that exist at `revision`. Raises `CompactedError` if any group is unknown."""
         try:

@@ -94,7 +94,7 @@ async def encode_live_map(
                 return records
         parts = []
         for entry in entries:
-            state = await snapshot.receivers.resolve_state(entry, snapshot.revision)
+            state = await snapshot.receivers.resolve_state(entry, snapshot.data_revisions)
             rows = snapshot.fleet.record.build_rows(
                 visibility.select_pairs(topology, state.verdicts), topology.loops
             )

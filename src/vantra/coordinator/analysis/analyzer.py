@@ -27,7 +27,7 @@ from vantra.coordinator.tasks import retry_store_errors
 from vantra.coordinator.timing import CoordinatorTiming
 from vantra.detection.analysis import HoldContext
 from vantra.protocol.records import LeaseState
-from vantra.store.batching import BATCH_SIZE, BatchingStore, BatchTimer
+from vantra.store.batching import BATCH_SIZE, BatchTimer, create_batching_store
 from vantra.store.fleets import FLEET_HEAD_KEY, decode_fleet_head
 from vantra.store.interface import Compare, Store
 from vantra.store.receivers import ReceiverRepository
@@ -55,7 +55,7 @@ class Analyzer:
         statistics: Statistics,
         timing: CoordinatorTiming,
     ) -> None:
-        self._store = BatchingStore(store, concurrency=2)
+        self._store = create_batching_store(store, concurrency=2)
         self._receivers = ReceiverRepository(self._store)
         self._fleets = fleets
         self._detectors = detectors

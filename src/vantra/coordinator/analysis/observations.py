@@ -35,7 +35,7 @@ from vantra.protocol.alignment import AlignmentRecord
 from vantra.protocol.messages import HoldProgress, ObservationProcessed
 from vantra.protocol.records import Observation, TrialLog, VoidReason
 from vantra.store.batch_writer import BatchWriter
-from vantra.store.batching import BATCH_SIZE, BatchingStore, BatchTimer
+from vantra.store.batching import BATCH_SIZE, BatchTimer, create_batching_store
 from vantra.store.interface import Store
 from vantra.store.leases import parse_round_id
 
@@ -84,7 +84,7 @@ class ObservationRouter:
         replicas: Replicas,
         analyzer: Analyzer,
     ) -> None:
-        self._store = BatchingStore(store)
+        self._store = create_batching_store(store)
         self._replicas = replicas
         self._analyzer = analyzer
         self._feed = feed

@@ -10,6 +10,7 @@ from vantra.experiment.round_index import RoundIndex
 from vantra.leasing.rules import compute_push_end
 from vantra.protocol.records import LeaseState, VoidReason
 from vantra.store.codec import Codec
+from vantra.store.groups import gather_results, list_data_stores
 from vantra.store.interface import Put, Store
 from vantra.store.leases import LeaseRepository
 from vantra.store.mirror import load_readable
@@ -52,7 +53,10 @@ class Outcomes:
 
     async def read_outcome(self, round_index: RoundIndex) -> RoundOutcome:
         prefix = f"{REPORT_PREFIX}{round_index.plan.id}-"
-        reports = await load_readable(self._store, prefix, _CODEC.decode)
+        shares = await gather_results(
+            load_readable(x, prefix, _CODEC.decode) for x in list_data_stores(self._store)
+        )
+        reports = {loop_id: report for share in shares for loop_id, report in share.items()}
         experiment_voids = dict.fromkeys(round_index.experiments, VoidReason.NOT_STARTED)
         push_ends = dict.fromkeys(round_index.experiments, -math.inf)
         pulse_counts: Counter[str] = Counter()

@@ -9,17 +9,27 @@ import msgspec
 
 from vantra.documents.errors import format_value
 from vantra.protocol.views import MAX_PAGE_SIZE, ResultPage
+from vantra.store.groups import Revisions
 from vantra.store.interface import CompactedError
 
 Item = TypeVar("Item")
 Position = tuple[float, str, str]
 
 
+_Revision = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
+
+
 class Cursor(msgspec.Struct, frozen=True, array_like=True):
-    revision: Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)] = 0
+    revision: _Revision = 0  # Of the control store.
     after: Position | None = None
     epoch_id: int = 0  # Revisions repeat after a restore, which starts a new epoch.
     since: int | None = None  # The sweep that a list of changes compares with.
+    group_revisions: tuple[_Revision, ...] = ()
+
+    @property
+    def revisions(self) -> Revisions:
+        """Empty for a first page."""
+        return (self.revision, *self.group_revisions) if self.revision else ()
 
 
 def parse_cursor(text: str | None, limit: int, epoch_id: int) -> Cursor:
@@ -36,9 +46,9 @@ def parse_cursor(text: str | None, limit: int, epoch_id: int) -> Cursor:
     return cursor
 
 
-def encode_cursor(start: Cursor, revision: int, after: Position) -> str:
+def encode_cursor(start: Cursor, revisions: Revisions, after: Position) -> str:
     """Return the cursor that follows the page that began at `start`."""
-    cursor = msgspec.structs.replace(start, revision=revision, after=after)
+    cursor = msgspec.structs.replace(start, revision=revisions[0], group_revisions=revisions[1:], after=after)
     return base64.urlsafe_b64encode(msgspec.msgpack.encode(cursor)).decode()
 
 
@@ -52,19 +62,23 @@ def build_page(
     start: Cursor,
     limit: int,
     total_count: int | None,
-    revision: int,
+    revisions: Revisions,
     get_position: Callable[[Item], Position],
 ) -> ResultPage[Item]:
     """`items` has more than `limit` entries if another page follows."""
     next_cursor = (
-        encode_cursor(start, revision, get_position(items[limit - 1])) if len(items) > limit else None
+        encode_cursor(start, revisions, get_position(items[limit - 1])) if len(items) > limit else None
     )
-    return ResultPage(items[:limit], total_count, revision, next_cursor)
+    return ResultPage(items[:limit], total_count, sum(revisions), next_cursor)
 
 
 def slice_page(
-    items: list[Item], start: Cursor, limit: int, revision: int, get_position: Callable[[Item], Position]
+    items: list[Item],
+    start: Cursor,
+    limit: int,
+    revisions: Revisions,
+    get_position: Callable[[Item], Position],
 ) -> ResultPage[Item]:
     """Return the page after `start` of all `items`, which are sorted by position."""
     index = bisect_right(items, start.after, key=get_position) if start.after else 0
-    return build_page(items[index : index + limit + 1], start, limit, len(items), revision, get_position)
+    return build_page(items[index : index + limit + 1], start, limit, len(items), revisions, get_position)

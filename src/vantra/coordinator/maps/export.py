@@ -13,7 +13,7 @@ from vantra.protocol.verdicts import Verdict
 from vantra.protocol.views import VerdictRow
 from vantra.store.interface import MAX_TRANSACTION_OPERATIONS, Store
 from vantra.store.receivers import MapEntry, ReceiverRepository
-from vantra.store.snapshot_reads import MAX_OUTAGE_SECONDS, pin_revisions, retry_read
+from vantra.store.snapshot_reads import MAX_OUTAGE_SECONDS, pin_data_revisions, retry_read
 from vantra.store.verdict_parts import PART_COUNT
 
 ROWS_PER_BATCH = 200  # The consumer can yield to the event loop only between batches.
@@ -104,7 +104,7 @@ class MapExporter:
         async with aclosing(self.iterate_entries(snapshot)) as batches:
             async for entries in batches:
                 for entry in entries:
-                    yield (await snapshot.receivers.resolve_state(entry, snapshot.revision)).verdicts
+                    yield (await snapshot.receivers.resolve_state(entry, snapshot.data_revisions)).verdicts
 
     async def _read_entries(
         self, queue: asyncio.Queue[list[MapEntry] | None], snapshot: MapSnapshot, visibility: Visibility
@@ -117,12 +117,12 @@ class MapExporter:
                 yield loop_ids[start : start + STATES_PER_READ]
 
         async def read_receivers(receiver_ids: list[str]) -> list[MapEntry]:
-            read = partial(self._receivers.load_inline_entries, receiver_ids, snapshot.revision)
+            read = partial(self._receivers.load_inline_entries, receiver_ids, snapshot.data_revisions)
             return await retry_read(read, self._max_outage_seconds)
 
         try:
             async with (
-                pin_revisions(self._receivers.store, snapshot.revision),
+                pin_data_revisions(self._receivers.store, snapshot.data_revisions),
                 aclosing(map_in_order(read_receivers, iterate_receivers(), CONCURRENT_READS)) as batches,
             ):
                 async for entries in batches:

@@ -161,9 +161,6 @@ class CouplingView:
         """Return the couplings by receiver and sender, in a form that stays valid."""
         return self._index.rows | self._replaced_rows
 
-    def list_outgoing(self, sender: str, receivers: Iterable[str]) -> list[Verdict]:
-        return [row[sender] for row in map(self.get_row, receivers) if sender in row]
-
     def iterate_ranking(self, ranking: Ranking, after: RankKey | None) -> tuple[Iterator[RankKey], int]:
         """Return the keys after `after`, and the count of all keys. `ranking` is of the current index."""
         replaced_rows, rank_verdict = self._replaced_rows, ranking.rank_verdict

@@ -88,7 +88,7 @@ class LoopActivity:
         missing_ids = [x for x in receivers if x not in summaries]
         for start in range(0, len(missing_ids), STATES_PER_READ):
             batch = missing_ids[start : start + STATES_PER_READ]
-            states = await snapshot.receivers.load_map_states(batch, revision=snapshot.revision)
+            states = await snapshot.receivers.load_map_states(batch, revision=snapshot.data_revisions)
             verdicts = {state.receiver: state.verdicts for state in states}
             for receiver in batch:
                 senders = set(topology.list_senders(receiver))

@@ -28,6 +28,7 @@ from vantra.coordinator.maps.cursors import (
 from vantra.coordinator.maps.directory import FleetDirectory, resolve_filter, resolve_name
 from vantra.coordinator.maps.effects import RankKey
 from vantra.coordinator.maps.export import MapExporter
+from vantra.coordinator.maps.grouped_index import load_rankings
 from vantra.coordinator.maps.index import Ranking
 from vantra.coordinator.maps.matrix import build_resource_matrix
 from vantra.coordinator.maps.pairs import (
@@ -48,6 +49,7 @@ from vantra.protocol import views
 from vantra.protocol.reasons import REASON_DESCRIPTIONS
 from vantra.protocol.verdicts import ChannelBound, UndecidedReason, Verdict
 from vantra.protocol.views import DEFAULT_PAGE_SIZE, PairStatus, ResultPage
+from vantra.store.groups import Revisions
 from vantra.store.interface import Store
 
 # Describing and encoding them takes about 1 ms, and an export yields to the event loop only between batches.
@@ -55,11 +57,11 @@ COUPLINGS_PER_BATCH = 16
 
 
 class MapReader:
-    """Reads are linearizable, and each result is of one revision. `sweep_id` None selects the live map.
+    """Reads are linearizable, and each result is of one revision of each store.
 
-    Raises `ValueError` for invalid input, `LookupError` for an unknown id, and `CompactedError` for a
-    cursor whose snapshot is no longer retained. A list omits what `visibility` does not cover in the fleet of
-    its map, and a read of one such item raises `AccessDeniedError`.
+    `sweep_id` None selects the live map. Raises `ValueError` for invalid input, `LookupError` for an unknown
+    id, and `CompactedError` for a cursor whose snapshot is no longer retained. A list omits what `visibility`
+    does not cover in the fleet of its map, and a read of one such item raises `AccessDeniedError`.
     """
 
     def __init__(
@@ -82,17 +84,17 @@ class MapReader:
     ) -> ResultPage[views.VerdictView]:
         """Return couplings, ranked by their largest relative effect that matches `selection`."""
         start = await self._parse_cursor(cursor, limit)
-        snapshot = await self._snapshots.open_couplings(sweep_id, start.revision)
+        snapshot = await self._snapshots.open_couplings(sweep_id, start.revisions)
         selection = resolve_filter(snapshot.fleet, selection or views.CouplingFilter())
         keys: Iterable[RankKey]
         if selection.loop or selection.sender or selection.receiver or selection.resource:
             ranked = _rank_neighborhood(snapshot, selection)
             keys, count = ranked[bisect_right(ranked, start.after) if start.after else 0 :], len(ranked)
         else:
-            ranking = await self._load_ranking(snapshot, selection)
-            keys, count = snapshot.view_couplings().iterate_ranking(ranking, start.after)
+            rankings = await self._load_rankings(snapshot, selection)
+            keys, count = snapshot.view_couplings().iterate_ranking(rankings, start.after)
         page = build_page(
-            list(islice(keys, limit + 1)), start, limit, count, snapshot.revision, lambda key: key
+            list(islice(keys, limit + 1)), start, limit, count, snapshot.revisions, lambda key: key
         )
         return ResultPage(_describe_couplings(snapshot, page.items), count, page.revision, page.next_cursor)
 
@@ -138,7 +140,7 @@ class MapReader:
         visibility: Visibility = UNRESTRICTED,
     ) -> views.PairView:
         snapshot = await self._snapshots.open_map(sweep_id, receiver=receiver)
-        topology, revision = snapshot.fleet.topology, snapshot.revision
+        topology, revision = snapshot.fleet.topology, snapshot.data_revisions
         sender, receiver = (resolve_name("loop", text, topology.loops) for text in (sender, receiver))
         visibility.require_pair(topology, sender, receiver)
         if sender == receiver:
@@ -170,7 +172,7 @@ class MapReader:
             pair.reason,
             map_views.describe_verdict(snapshot.fleet, verdict) if verdict else None,
             trace,
-            revision,
+            snapshot.revision,
             REASON_DESCRIPTIONS[pair.reason] if pair.reason else None,
             [map_views.describe_bound(topology.loops[sender], topology.loops[receiver], x) for x in bounds],
             estimate,
@@ -204,14 +206,14 @@ class MapReader:
     ) -> ResultPage[views.PairSummary]:
         """Return the candidate pairs that match a `PairFilter`, by receiver and sender."""
         start = await self._parse_cursor(cursor, limit)
-        snapshot = await self._snapshots.open_map(sweep_id, start.revision)
+        snapshot = await self._snapshots.open_map(sweep_id, start.revisions)
         selection = resolve_filter(
             snapshot.fleet, views.PairFilter(status, reason, loop, resource, visibility)
         )
         items, count = await find_pairs(snapshot, selection, start.after, limit + 1), None
         if status is PairStatus.UNDECIDED and is_count_cheap(snapshot.fleet.topology, selection):
             count = (await count_pairs(snapshot, selection)).pair_count
-        return build_page(items, start, limit, count, snapshot.revision, _get_pair_position)
+        return build_page(items, start, limit, count, snapshot.revisions, _get_pair_position)
 
     async def list_suspects(
         self,
@@ -224,13 +226,13 @@ class MapReader:
     ) -> ResultPage[views.EstimateView]:
         """Return the open and undecided pairs of the live map that look coupled, by receiver and sender."""
         start = await self._parse_cursor(cursor, limit)
-        snapshot = await self._snapshots.open_map(None, start.revision)
+        snapshot = await self._snapshots.open_map(None, start.revisions)
         selection = resolve_filter(snapshot.fleet, views.PairFilter(None, None, loop, resource, visibility))
         items, end = await find_suspects(snapshot, selection, start.after, limit + 1)
         if end and len(items) <= limit:
-            return ResultPage(items, None, snapshot.revision, encode_cursor(start, snapshot.revision, end))
+            return ResultPage(items, None, snapshot.revision, encode_cursor(start, snapshot.revisions, end))
         count = None if end or start.after else len(items)
-        return build_page(items, start, limit, count, snapshot.revision, _get_pair_position)
+        return build_page(items, start, limit, count, snapshot.revisions, _get_pair_position)
 
     async def get_coverage(
         self,
@@ -263,18 +265,18 @@ class MapReader:
     ) -> ResultPage[views.VerdictRow]:
         """Return the live map's verdicts by receiver and sender."""
         start = await self._parse_cursor(cursor, limit)
-        snapshot = await self._snapshots.open_map(None, start.revision)
+        snapshot = await self._snapshots.open_map(None, start.revisions)
         after, topology = start.after or (0.0, "", ""), snapshot.fleet.topology
         receivers = visibility.list_receivers(topology)
         index, batch_size, items = bisect_left(receivers, after[1]), 4, list[views.VerdictRow]()
         while len(items) <= limit and (batch := receivers[index : index + batch_size]):
-            for state in await snapshot.receivers.load_map_states(batch, revision=snapshot.revision):
+            for state in await snapshot.receivers.load_map_states(batch, revision=snapshot.data_revisions):
                 verdicts = sorted(visibility.select_pairs(topology, state.verdicts), key=_get_pair_position)
                 items += snapshot.fleet.record.build_rows(
                     (x for x in verdicts if _get_pair_position(x) > after), snapshot.fleet.topology.loops
                 )
             index, batch_size = index + batch_size, min(2 * batch_size, STATES_PER_READ)
-        return build_page(items, start, limit, None, snapshot.revision, _get_pair_position)
+        return build_page(items, start, limit, None, snapshot.revisions, _get_pair_position)
 
     async def export_verdicts(
         self, *, sweep_id: int | None = None, coupled_only: bool = False
@@ -290,9 +292,9 @@ class MapReader:
     ) -> tuple[list[views.LoopSummary], AsyncIterator[list[views.VerdictView]]]:
         """Return one revision's loops, and batches of its ranked couplings that need no read of the store."""
         snapshot = await self._snapshots.open_couplings(sweep_id)
-        ranking = await self._load_ranking(snapshot, views.CouplingFilter(visibility=visibility))
+        rankings = await self._load_rankings(snapshot, views.CouplingFilter(visibility=visibility))
         view = snapshot.view_couplings()
-        keys, rows = list(view.iterate_ranking(ranking, None)[0]), view.copy_rows()
+        keys, rows = list(view.iterate_ranking(rankings, None)[0]), view.copy_rows()
 
         async def iterate_batches() -> AsyncIterator[list[views.VerdictView]]:
             for start in range(0, len(keys), COUPLINGS_PER_BATCH):
@@ -330,7 +332,7 @@ class MapReader:
             raise ValueError(f"since is {since}: that sweep has not finished")
         if sweep_id is None:  # An archive's revision is constant, so its comparison stays cached.
             sweep_id = await self._snapshots.find_current_archive()
-        after = await self._snapshots.open_map(sweep_id, start.revision)
+        after = await self._snapshots.open_map(sweep_id, start.revisions)
         if self._last_comparison.cache_key != (before.cache_key, after.cache_key):
             self._last_comparison = await compare_maps(before, after, self._run_blocking)
         changes = self._last_comparison.changes_by_kind
@@ -344,7 +346,7 @@ class MapReader:
                     ]
                 )
             }
-        page = slice_page(changes.get(kind, []), start, limit, after.revision, attrgetter("key"))
+        page = slice_page(changes.get(kind, []), start, limit, after.revisions, attrgetter("key"))
         kind_counts = {name: len(entries) for name, entries in changes.items() if name}
         items = [describe_change(before.fleet, after.fleet, change) for change in page.items]
         return views.ChangePage(items, page.total_count, page.revision, page.next_cursor, since, kind_counts)
@@ -357,8 +359,8 @@ class MapReader:
         visibility: Visibility = UNRESTRICTED,
     ) -> ResultPage[views.LoopSummary]:
         start = await self._parse_cursor(cursor, limit)
-        directory, revision = await self._open_directory(start.revision)
-        return slice_page(directory.list_loops(visibility), start, limit, revision, _get_id_position)
+        directory, revisions = await self._open_directory(start.revisions)
+        return slice_page(directory.list_loops(visibility), start, limit, revisions, _get_id_position)
 
     async def list_resources(
         self,
@@ -368,32 +370,32 @@ class MapReader:
         visibility: Visibility = UNRESTRICTED,
     ) -> ResultPage[views.ResourceSummary]:
         start = await self._parse_cursor(cursor, limit)
-        directory, revision = await self._open_directory(start.revision)
-        return slice_page(directory.list_resources(visibility), start, limit, revision, _get_id_position)
+        directory, revisions = await self._open_directory(start.revisions)
+        return slice_page(directory.list_resources(visibility), start, limit, revisions, _get_id_position)
 
     async def search_fleet(
         self, query: str, *, limit: int = DEFAULT_PAGE_SIZE, visibility: Visibility = UNRESTRICTED
     ) -> views.SearchResults:
         check_limit(limit)
-        directory, _ = await self._open_directory(0)
+        directory, _ = await self._open_directory(())
         return directory.search_entries(query, limit, visibility)
 
     async def _parse_cursor(self, cursor: str | None, limit: int) -> Cursor:
         return parse_cursor(cursor, limit, await self._snapshots.epochs.load_id())
 
-    async def _open_directory(self, revision: int) -> tuple[FleetDirectory, int]:
-        snapshot = await self._snapshots.open_couplings(None, revision)
-        return await self._load_directory(snapshot), snapshot.revision
+    async def _open_directory(self, revisions: Revisions) -> tuple[FleetDirectory, Revisions]:
+        snapshot = await self._snapshots.open_fleet(revisions)
+        return await self._load_directory(snapshot), snapshot.revisions
 
     async def _load_directory(self, snapshot: MapSnapshot) -> FleetDirectory:
         if self._directory.topology is not snapshot.fleet.topology:
             self._directory = await self._run_blocking(FleetDirectory, snapshot.fleet.topology)
         return self._directory
 
-    async def _load_ranking(self, snapshot: MapSnapshot, selection: views.CouplingFilter) -> Ranking:
+    async def _load_rankings(self, snapshot: MapSnapshot, selection: views.CouplingFilter) -> list[Ranking]:
         rank_verdict = map_views.build_rank_function(snapshot.fleet.topology, selection)
         cache_key = snapshot.fleet.version, selection
-        return await snapshot.index.load_ranking(cache_key, rank_verdict, self._run_blocking)
+        return await load_rankings(snapshot.indexes, cache_key, rank_verdict, self._run_blocking)
 
 
 def _rank_neighborhood(snapshot: MapSnapshot, selection: views.CouplingFilter) -> list[RankKey]:

@@ -2,19 +2,22 @@
 
 import asyncio
 from collections import OrderedDict
-from collections.abc import AsyncIterator, Collection, Sequence
+from collections.abc import AsyncIterator, Callable, Collection, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 
 from vantra.coordinator.fleet_registry import FleetRegistry, FleetVersion
+from vantra.coordinator.maps.grouped_index import GroupedCouplingView
 from vantra.coordinator.maps.heads import HeadReader
-from vantra.coordinator.maps.index import CouplingIndex, CouplingView
+from vantra.coordinator.maps.index import CouplingIndex
+from vantra.coordinator.maps.live_couplings import LiveCouplings
 from vantra.coordinator.membership.epochs import EpochCache
 from vantra.coordinator.tasks import RunBlocking
 from vantra.protocol.sweeps import Sweep
 from vantra.protocol.verdicts import Verdict
 from vantra.store.codec import SkipCorruptRecord
 from vantra.store.fleets import FLEET_HEAD_KEY, decode_fleet_head
+from vantra.store.groups import Revisions, find_data_index, gather_results, list_data_stores, list_stores
 from vantra.store.history import (
     ARCHIVE_CODEC,
     ArchivedMap,
@@ -24,12 +27,10 @@ from vantra.store.history import (
     find_shard_index,
     list_shard_receivers,
 )
-from vantra.store.interface import Entry, Store, StoreError, StoreUnavailableError
-from vantra.store.mirror import RETRY_SECONDS, iterate_pages
+from vantra.store.interface import CompactedError, Entry, Store
 from vantra.store.pair_codes import NOT_MEASURED_CODE
 from vantra.store.receivers import (
     COUPLING_HEAD_KEY,
-    COUPLING_PREFIX,
     ReceiverRepository,
 )
 from vantra.store.sweeps import SweepRepository
@@ -37,7 +38,6 @@ from vantra.store.undo_log import SnapshotReader, UndoLog
 
 MAX_CACHED_ARCHIVES = 2
 RECEIVERS_PER_READ = 128
-SYNCHRONIZATION_TIMEOUT_SECONDS = 3.0
 STATES_PER_READ = 32
 
 Pair = tuple[str, str]  # The sender and the receiver.
@@ -45,9 +45,9 @@ Pair = tuple[str, str]  # The sender and the receiver.
 
 @dataclass(frozen=True)
 class MapSnapshot:
-    revision: int
+    revisions: Revisions  # Of `list_stores`. An archive has only that of the control store.
     fleet: FleetVersion
-    index: CouplingIndex
+    indexes: Sequence[CouplingIndex]  # By data group. An archive has one.
     receivers: ReceiverRepository
     archived_codes: dict[str, bytes] | None = None  # None for the live map.
     archived_clearances: dict[Pair, Verdict] = field(default_factory=dict)
@@ -55,16 +55,25 @@ class MapSnapshot:
     archive_id: int | None = None
 
     @property
-    def cache_key(self) -> tuple[int | None, int]:
+    def revision(self) -> int:
+        """The number that responses show. It rises with each of `revisions`."""
+        return sum(self.revisions)
+
+    @property
+    def data_revisions(self) -> Revisions:
+        return self.revisions[-len(self.indexes) :]
+
+    @property
+    def cache_key(self) -> tuple[int | None, Revisions]:
         """A restore gives all archives one revision, so the revision alone does not identify a map."""
-        return self.archive_id, self.revision
+        return self.archive_id, self.revisions
 
     @property
     def is_live(self) -> bool:
         return self.archived_codes is None
 
-    def view_couplings(self) -> CouplingView:
-        return CouplingView(self.index, self.revision)
+    def view_couplings(self) -> GroupedCouplingView:
+        return GroupedCouplingView(self.indexes, self.data_revisions)
 
     async def iterate_pair_codes(
         self, receiver_ids: Sequence[str]
@@ -73,7 +82,7 @@ class MapSnapshot:
         for start in range(0, len(receiver_ids), RECEIVERS_PER_READ):
             batch = receiver_ids[start : start + RECEIVERS_PER_READ]
             if self.archived_codes is None:
-                rows = await self.receivers.load_pair_codes(batch, revision=self.revision)
+                rows = await self.receivers.load_pair_codes(batch, revision=self.data_revisions)
             else:
                 await asyncio.sleep(0)
                 list_senders = self.fleet.topology.list_senders
@@ -90,7 +99,7 @@ class MapSnapshot:
         selected_pairs, receivers, clearances = set(pairs), sorted({receiver for _, receiver in pairs}), {}
         for start in range(0, len(receivers), STATES_PER_READ):
             batch = receivers[start : start + STATES_PER_READ]
-            for state in await self.receivers.load_map_states(batch, revision=self.revision):
+            for state in await self.receivers.load_map_states(batch, revision=self.data_revisions):
                 for verdict in state.verdicts:
                     if not verdict.coupled and (verdict.sender, verdict.receiver) in selected_pairs:
                         clearances[verdict.sender, verdict.receiver] = verdict
@@ -103,7 +112,9 @@ class MapSnapshots:
     def __init__(
         self, store: Store, fleets: FleetRegistry, run_blocking: RunBlocking, undo_log: UndoLog | None = None
     ) -> None:
-        self.heads = HeadReader(store)
+        control, *groups = list_stores(store)
+        self.heads = HeadReader(control)
+        self._group_heads = list(map(HeadReader, groups))
         self._store = store
         self._fleets = fleets
         self._run_blocking = run_blocking
@@ -111,63 +122,71 @@ class MapSnapshots:
         self._reader = SnapshotReader(store, partial(self._read_versions, undo_log) if undo_log else None)
         self._receivers = ReceiverRepository(store, reader=self._reader)
         self._history = HistoryRepository(store)
-        self._index = CouplingIndex([], 0)
-        self._next_update = asyncio.Event()
+        self._couplings = [LiveCouplings(x, self._receivers, run_blocking) for x in list_data_stores(store)]
         self._archives: OrderedDict[int, MapSnapshot] = OrderedDict()
         self._archive_lock = asyncio.Lock()
         # Keeps the version in the registry's weak cache, because consecutive maps often share it.
         self._archived_fleet: FleetVersion | None = None
 
     async def run(self) -> None:
-        while True:
-            try:
-                async for changes in self._store.watch(COUPLING_PREFIX, await self._load_index()):
-                    for change in changes:
-                        if change.key != COUPLING_HEAD_KEY:
-                            receiver = change.key.removeprefix(COUPLING_PREFIX)
-                            couplings = (
-                                await self._receivers.resolve_couplings(receiver, change.value)
-                                if change.value
-                                else []
-                            )
-                            self._index.replace_row(receiver, couplings, change.revision)
-                    # The head also changes if a repair deletes a row that does not exist.
-                    self._index.revision = max([self._index.revision, *(x.revision for x in changes)])
-                    self._notify_readers()
-            except StoreError:
-                await asyncio.sleep(RETRY_SECONDS)
+        await gather_results(mirror.run() for mirror in self._couplings)
 
-    async def open_couplings(self, sweep_id: int | None, revision: int = 0) -> MapSnapshot:
-        """Return a snapshot for reading couplings only, which takes one request to the store.
+    async def serve_heads(self, has_backlog: Callable[[], bool]) -> None:
+        await gather_results(reader.run(has_backlog) for reader in (self.heads, *self._group_heads))
 
-        Its revision is that of the last change to the couplings or the fleet, which may be compacted.
+    async def open_couplings(self, sweep_id: int | None, revisions: Revisions = ()) -> MapSnapshot:
+        """Return a snapshot for reading couplings only, which takes one request to each store.
+
+        Its revisions are those of the last changes to the couplings or the fleet, which may be compacted.
         """
-        if sweep_id is not None and (archive := await self._open_archive(sweep_id, revision)):
+        if sweep_id is not None and (archive := await self._open_archive(sweep_id, revisions)):
             return archive
-        fleet_entry, coupling_entry = await self.heads.read_heads()
+        return await self._open_live_map(revisions, range(len(self._couplings)))
+
+    async def open_fleet(self, revisions: Revisions = ()) -> MapSnapshot:
+        """Return a snapshot for reading the fleet only, which needs no data group."""
+        return await self._open_live_map(revisions, () if self._group_heads else [0])
+
+    async def open_map(
+        self, sweep_id: int | None, revisions: Revisions = (), *, receiver: str | None = None
+    ) -> MapSnapshot:
+        """Return the map of a finished sweep, or else the live map at `revisions` (default: now).
+
+        With `receiver`, the snapshot may lack the pairs of other receivers.
+        """
+        if sweep_id is not None and (archive := await self._open_archive(sweep_id, revisions, receiver)):
+            return archive
+        stores = list_data_stores(self._store)
+        indexes = range(len(stores)) if receiver is None else [find_data_index(self._store, receiver)]
+        if not revisions:
+            pages = await gather_results(stores[index].get_range(COUPLING_HEAD_KEY) for index in indexes)
+            current = {index: page.revision for index, page in zip(indexes, pages, strict=True)}
+            revisions = tuple(current.get(index, 0) for index in range(len(stores)))
+            if self._group_heads:  # The fleet is read next, so it is not older than any state.
+                revisions = (0, *revisions)
+        return await self._open_live_map(revisions, indexes)
+
+    async def _open_live_map(self, revisions: Revisions, indexes: Sequence[int]) -> MapSnapshot:
+        """Ask the control store and the data groups with `indexes`. A revision of 0 is the last change."""
+        store_count = 1 + len(self._group_heads)
+        if len(revisions := revisions or (0,) * store_count) != store_count:
+            raise CompactedError(f"the cursor has {len(revisions)} revisions, for {store_count} stores")
+        readers = [self.heads, *(self._group_heads[index] for index in indexes if self._group_heads)]
+        heads = await gather_results(reader.read_heads() for reader in readers)
+        fleet_entry, revision = heads[0][0], revisions[0]
         if revision and fleet_entry and fleet_entry.revision > revision:
             fleet_entry = (await self._reader.read_groups([[FLEET_HEAD_KEY]], revision)).get(FLEET_HEAD_KEY)
         head, guard = decode_fleet_head(fleet_entry)
         fleet = await self._fleets.resolve_head(head, guard)
-        coupling_revision = coupling_entry.revision if coupling_entry else 0
-        if self._index.revision < coupling_revision:
-            await self._wait_for_index(coupling_revision)
-        return MapSnapshot(
-            revision or max(guard.revision, coupling_revision), fleet, self._index, self._receivers
-        )
-
-    async def open_map(
-        self, sweep_id: int | None, revision: int = 0, *, receiver: str | None = None
-    ) -> MapSnapshot:
-        """Return the map of a finished sweep, or else the live map at `revision` (default: now).
-
-        With `receiver`, the snapshot may lack the pairs of other receivers.
-        """
-        if sweep_id is not None and (archive := await self._open_archive(sweep_id, revision, receiver)):
-            return archive
-        return await self.open_couplings(
-            None, revision or (await self._store.get_range(COUPLING_HEAD_KEY)).revision
-        )
+        last_changes = [guard.revision] + [0] * len(self._group_heads)
+        for index, (_, entry) in zip(indexes, heads[bool(self._group_heads) :], strict=True):
+            if entry:
+                if self._couplings[index].index.revision < entry.revision:
+                    await self._couplings[index].wait_for_revision(entry.revision)
+                store_index = index + bool(self._group_heads)
+                last_changes[store_index] = max(last_changes[store_index], entry.revision)
+        revisions = tuple(x or y for x, y in zip(revisions, last_changes, strict=True))
+        return MapSnapshot(revisions, fleet, [x.index for x in self._couplings], self._receivers)
 
     async def load_last_sweep(self) -> Sweep | None:
         """Return the active sweep, or else the last."""
@@ -184,7 +203,7 @@ class MapSnapshots:
         sweep = await self.load_last_sweep()
         if sweep and sweep.state.is_finished and sweep.fleet_version == fleet.version:
             with SkipCorruptRecord(f"the map of sweep {sweep.id}"):
-                await self._open_archive(sweep.id, 0)
+                await self._open_archive(sweep.id, ())
                 return sweep.id
         return None
 
@@ -197,7 +216,7 @@ class MapSnapshots:
         fleet = fleet or snapshot.fleet
         topology, rows = fleet.topology, snapshot.view_couplings().copy_rows()
         # Revision 0 reads the current values, which a compaction cannot interrupt.
-        current = MapSnapshot(0, fleet, snapshot.index, self._receivers)
+        current = MapSnapshot((0,) * len(snapshot.revisions), fleet, snapshot.indexes, self._receivers)
         pairs = await self._history.load_formerly_coupled_pairs()
         missing_pairs = [x for x in pairs if x[0] not in rows.get(x[1], ())]
         clearances = await current.load_clearances(missing_pairs)
@@ -224,45 +243,15 @@ class MapSnapshots:
     async def _read_versions(self, log: UndoLog, keys: list[str], revision: int) -> dict[str, list[Entry]]:
         return await self._run_blocking(log.read_versions, keys, revision, await self.epochs.load_id())
 
-    async def _load_index(self) -> int:
-        """Return the revision after which to watch."""
-        couplings: list[Verdict] = []
-        revision = head_revision = 0
-        async for page in iterate_pages(self._store, COUPLING_PREFIX):
-            revision = page.revision
-            for entry in page.entries:
-                if entry.key == COUPLING_HEAD_KEY:
-                    head_revision = entry.revision
-                else:
-                    receiver = entry.key.removeprefix(COUPLING_PREFIX)
-                    couplings += await self._receivers.resolve_couplings(receiver, entry.value)
-        self._index = await self._run_blocking(CouplingIndex, couplings, head_revision)
-        self._notify_readers()
-        return revision
-
-    def _notify_readers(self) -> None:
-        self._next_update.set()
-        self._next_update = asyncio.Event()
-
-    async def _wait_for_index(self, revision: int) -> None:
-        try:
-            async with asyncio.timeout(SYNCHRONIZATION_TIMEOUT_SECONDS):
-                while self._index.revision < revision:
-                    await self._next_update.wait()
-        except TimeoutError:
-            raise StoreUnavailableError(
-                f"this node's map is at revision {self._index.revision}, behind revision {revision}"
-            ) from None
-
     async def _open_archive(
-        self, sweep_id: int, cursor_revision: int, receiver: str | None = None
+        self, sweep_id: int, cursor_revisions: Revisions, receiver: str | None = None
     ) -> MapSnapshot | None:
         """Return None for the active sweep, and for a cursor from the time when it was active."""
         control, _ = await SweepRepository(self._store).load_control()
         if control.active_sweep and control.active_sweep.id == sweep_id:
             return None
         record, revision = await self._history.load_record(sweep_id)
-        if cursor_revision not in (0, revision):
+        if cursor_revisions not in ((), (revision,)):
             return None
         if sweep_id not in self._archives:
             if receiver is not None:
@@ -292,5 +281,12 @@ class MapSnapshots:
         coupling_index = await self._run_blocking(CouplingIndex, couplings, revision)
         has_bounds = shard.clearances is not None
         return MapSnapshot(
-            revision, fleet, coupling_index, self._receivers, codes, clearances, has_bounds, record.sweep.id
+            (revision,),
+            fleet,
+            [coupling_index],
+            self._receivers,
+            codes,
+            clearances,
+            has_bounds,
+            record.sweep.id,
         )

@@ -34,7 +34,7 @@ async def find_suspects(
         if len(suspects) >= min_count or start >= MAX_STATE_COUNT:
             return suspects, (0.0, pending[start], "")
         batch = pending[start : start + STATES_PER_READ]
-        for state in await snapshot.receivers.load_map_states(batch, revision=snapshot.revision):
+        for state in await snapshot.receivers.load_map_states(batch, revision=snapshot.data_revisions):
             estimates = (
                 describe_estimate(topology, state, sender)
                 for sender, estimate in sorted(state.estimates.items())

@@ -12,6 +12,7 @@ from vantra.coordinator.membership.epochs import EpochCache
 from vantra.coordinator.tasks import RunBlocking
 from vantra.store.chunks import inline_chunks
 from vantra.store.fleets import FLEET_HEAD_KEY
+from vantra.store.groups import gather_results, list_stores
 from vantra.store.interface import Change, CompactedError, Compare, Delete, Entry, Store, StoreError
 from vantra.store.receiver_states import ROOT_PREFIX
 from vantra.store.receivers import RECEIVER_PREFIX, list_key_groups
@@ -29,9 +30,20 @@ _WATCHED_PREFIXES = (ROOT_PREFIX, FLEET_HEAD_KEY)
 
 class UndoRecorder:
     def __init__(self, store: Store, log: UndoLog, run_blocking: RunBlocking) -> None:
+        epochs = EpochCache(store)
+        self._recorders = [_StoreRecorder(x, epochs, log, run_blocking) for x in list_stores(store)]
+
+    async def run(self) -> None:
+        await gather_results(recorder.run() for recorder in self._recorders)
+
+
+class _StoreRecorder:
+    """No two stores have a watched key in common, so they can share `log`."""
+
+    def __init__(self, store: Store, epochs: EpochCache, log: UndoLog, run_blocking: RunBlocking) -> None:
         self._store = store
         self._log = log
-        self._epochs = EpochCache(store)
+        self._epochs = epochs
         self._run_blocking = run_blocking
         self._pin_revision = 0
         self._pin_deadline = 0.0

@@ -11,6 +11,7 @@ from vantra.coordinator.replication.replicas import REPLICA_COUNT, Replicas
 from vantra.coordinator.tasks import RunBlocking
 from vantra.coordinator.timing import CoordinatorTiming
 from vantra.store.batching import BATCH_SIZE
+from vantra.store.groups import GroupedStore, gather_results, list_data_stores
 from vantra.store.interface import Compare, Entry, Store, StoreError
 from vantra.store.items import BundleName, BundleRecord, BundleWrite, ItemStore
 from vantra.store.mirror import RETRY_SECONDS, load_prefix
@@ -90,12 +91,18 @@ class Reconciler:
         await self._fetch_missing_bundles(records, roots, members)
 
     async def _load_roots(self) -> dict[str, Entry]:
-        return {entry.key: entry for entry in (await load_prefix(self._store, ROOT_PREFIX)).entries}
+        pages = await gather_results(load_prefix(x, ROOT_PREFIX) for x in list_data_stores(self._store))
+        return {entry.key: entry for page in pages for entry in page.entries}
 
     async def _wait_for_roots(self) -> dict[str, Entry]:
+        """Leave out a data group that does not answer, because the node also serves stops and leases."""
         while True:
-            with suppress(StoreError):
-                return await self._load_roots()
+            pages = []
+            for store in list_data_stores(self._store):
+                with suppress(StoreError):
+                    pages.append(await load_prefix(store, ROOT_PREFIX))
+            if pages or isinstance(self._store, GroupedStore):
+                return {entry.key: entry for page in pages for entry in page.entries}
             await asyncio.sleep(RETRY_SECONDS)
 
     async def _verify_bundles(self) -> None:

@@ -14,7 +14,7 @@ from vantra.coordinator.membership.presence import Presence, compute_process_id
 from vantra.coordinator.membership.service_clock import ServiceClock
 from vantra.coordinator.tasks import RequestTasks, retry_store_errors
 from vantra.coordinator.timing import CoordinatorTiming
-from vantra.store.batching import BatchingStore
+from vantra.store.batching import create_batching_store
 from vantra.store.codec import Codec
 from vantra.store.interface import Compare, Entry, Put, Store
 from vantra.store.mirror import decode_optional, load_readable
@@ -54,7 +54,7 @@ class Incarnations:
         tasks: RequestTasks,
         timing: CoordinatorTiming,
     ) -> None:
-        self._store = BatchingStore(store)
+        self._store = create_batching_store(store)
         self._presence = presence
         self._clock = clock
         self._tasks = tasks

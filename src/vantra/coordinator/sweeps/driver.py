@@ -53,6 +53,7 @@ from vantra.planning.sweeps.rules import SweepRules
 from vantra.planning.sweeps.scope import count_pairs, expand_scope, list_neighborhood
 from vantra.protocol.sweeps import SCHEDULE_ACTOR, Sweep, SweepCost, SweepProgress, SweepState
 from vantra.protocol.verdicts import DAY_SECONDS, UndecidedReason
+from vantra.store.groups import GroupedStore, revoke_stale_fences
 from vantra.store.history import HistoryRecord, build_history_put
 from vantra.store.interface import Compare
 from vantra.store.sweeps import CostRecord, SweepControl, require_commit
@@ -111,6 +112,11 @@ class SweepDriver:
         )
         for active_round in self._rounds.list_sweep_rounds():
             await self._rounds.cancel_if_disallowed(context, active_round)
+        if isinstance(cluster.store, GroupedStore):  # End the writes of earlier leaders and control records.
+            await run_until_first_returns(
+                wait_for_change(cluster, control_guard), revoke_stale_fences(cluster.store)
+            )
+            require_commit(await cluster.store.commit(context.compares, []))
         self._absences.has_other_writers = False
         await self._absences.load_records()
         if head.reconciled_version != head.version:
@@ -222,6 +228,7 @@ class SweepDriver:
             *([self._wait_for_changed_case(context, initial_fleet)] if sweep.diagnosis else []),
             *([self._absences.follow_returns(context, self._receivers)] if follows_returns else []),
         )
+        await revoke_stale_fences(self._cluster.store)  # Those of the last rounds and of the owners.
         await self._reconciler.reconcile_receivers(context)
         if follows_returns:
             await self._absences.resume_returned_loops(context, self._receivers)

@@ -38,7 +38,8 @@ from vantra.store.fleet_queue import (
     build_counter_put,
 )
 from vantra.store.fleet_records import FleetDelta
-from vantra.store.interface import Compare, StoreError
+from vantra.store.groups import GroupedStore, find_data_index
+from vantra.store.interface import Compare, StoreError, StoreUnavailableError
 from vantra.store.mirror import RETRY_SECONDS, follow_prefix
 from vantra.store.sweeps import require_commit
 
@@ -244,17 +245,24 @@ class FleetActivator:
                 await feed.wait_for_revision(require_commit(revision))
 
     async def _load_noise_units(self, old: Topology, patch: FleetPatch) -> dict[str, dict[str, float]]:
-        noise_units = {}
+        noise_units, store, failed_indexes = {}, self._cluster.store, set[int]()
         for loop_id, after in patch.loops.items():
             if not (after and (before := old.loops.get(loop_id))):
                 continue
             if {(x.id, x.unit) for x in before.channels} <= {(x.id, x.unit) for x in after.channels}:
                 continue
             # Unreadable evidence must not block the activation.
-            with SkipCorruptRecord(loop_id), suppress(msgspec.DecodeError):
-                if state := (await self._cluster.receivers.load_receiver(loop_id)).state:
-                    summaries = summarize_channels(state, before, old.settings)
-                    noise_units[loop_id] = {name: float(x.noise_unit) for name, x in summaries.items()}
+            if (group_index := find_data_index(store, loop_id)) in failed_indexes:
+                continue
+            try:
+                with SkipCorruptRecord(loop_id), suppress(msgspec.DecodeError):
+                    if state := (await self._cluster.receivers.load_receiver(loop_id)).state:
+                        summaries = summarize_channels(state, before, old.settings)
+                        noise_units[loop_id] = {name: float(x.noise_unit) for name, x in summaries.items()}
+            except StoreUnavailableError:
+                if not isinstance(store, GroupedStore):
+                    raise
+                failed_indexes.add(group_index)  # The patch may have a guardrail, which waits for no group.
         return noise_units
 
     def _summarize_waits(

@@ -8,6 +8,7 @@ import asyncio
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from contextlib import aclosing
 from dataclasses import dataclass
+from functools import partial
 from typing import TypeVar
 
 from vantra.coordinator.fleet_registry import FleetRegistry
@@ -16,8 +17,9 @@ from vantra.detection.receiver import open_pairs, summarize_demand
 from vantra.fleet.topology import Topology
 from vantra.protocol.sweeps import Sweep
 from vantra.protocol.verdicts import ReceiverState
-from vantra.store.batching import BATCH_SIZE, BatchingStore
-from vantra.store.interface import Compare, StoreError, StoreUnavailableError
+from vantra.store.batching import BATCH_SIZE, create_batching_store
+from vantra.store.groups import find_data_index
+from vantra.store.interface import Compare, Store, StoreError, StoreUnavailableError
 from vantra.store.mirror import RETRY_SECONDS, follow_prefix
 from vantra.store.receiver_recovery import restart_recovered_pairs
 from vantra.store.receivers import ReceiverRepository, ReceiverWrite, StoredReceiver, prepare_write
@@ -87,8 +89,10 @@ class ReceiverUpdater:
         await self.update_selected_receivers(receiver_ids, select_all)
 
     async def update_selected_receivers(self, receiver_ids: Sequence[str], select_batch: SelectBatch) -> None:
+        # A batch of one data group's receivers takes one request for each step.
+        receiver_ids = sorted(receiver_ids, key=partial(find_data_index, self.receivers.store))
         starts = iter(range(0, len(receiver_ids), BATCH_SIZE))
-        store = BatchingStore(self.receivers.store)
+        store = create_batching_store(self.receivers.store)
 
         async def update_batches() -> None:
             for start in starts:
@@ -105,7 +109,7 @@ class ReceiverUpdater:
             merging.cancel()
 
     async def _update_batch(
-        self, receiver_ids: Sequence[str], select_batch: SelectBatch, store: BatchingStore
+        self, receiver_ids: Sequence[str], select_batch: SelectBatch, store: Store
     ) -> list[str]:
         """Return the receivers whose state has changed meanwhile.
 

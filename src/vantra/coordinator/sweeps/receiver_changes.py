@@ -23,6 +23,7 @@ from vantra.planning.sweeps.changed_pairs import ChangedPairs
 from vantra.planning.sweeps.succession import inherit_couplings
 from vantra.protocol.sweeps import Sweep
 from vantra.protocol.verdicts import ReceiverState, UndecidedReason
+from vantra.store.groups import revoke_stale_fences
 from vantra.store.interface import Compare, Delete, Put, StoreError
 from vantra.store.receivers import ReceiverRepository
 from vantra.store.sweeps import require_commit
@@ -120,6 +121,7 @@ class ReceiverChanges:
 
         remaining_ids = await share_batches(self._peers, receiver_ids, send_batch)
         require_commit(await store.commit(compares, [Delete(RECONCILIATION_KEY)]))
+        await revoke_stale_fences(store)
         return remaining_ids
 
     async def share_abandonment(

@@ -27,8 +27,10 @@ from vantra.planning.sweeps.succession import inherit_couplings
 from vantra.protocol.sweeps import Sweep, SweepProgress
 from vantra.protocol.verdicts import ReceiverDemand, ReceiverState, UndecidedReason, Verdict
 from vantra.store.batching import BATCH_SIZE
+from vantra.store.grouped_mirror import GroupedMirror
+from vantra.store.groups import revoke_stale_fences
 from vantra.store.interface import Compare
-from vantra.store.mirror import Mirror, SlicedMirror
+from vantra.store.mirror import SlicedMirror
 from vantra.store.pair_codes import decode_pair_code
 from vantra.store.receivers import DEMAND_PREFIX, decode_demand
 from vantra.store.selected_mirror import SelectedMirror
@@ -59,8 +61,8 @@ class SweepReceivers(Observable[[str]]):
         self._reconciled_updater = ReconciledUpdater(cluster.fleets, self._updater)
         # Applying 150,000 demands at once takes 2 s, in which a new leader would lose its role.
         mirror_type = SlicedMirror if loads_all else SelectedMirror
-        self._mirror: Mirror[ReceiverDemand] = mirror_type(
-            cluster.store, DEMAND_PREFIX, decode_demand, self._count_change
+        self._mirror = GroupedMirror[ReceiverDemand](
+            cluster.store, lambda store: mirror_type(store, DEMAND_PREFIX, decode_demand, self._count_change)
         )
         self.demands = self._mirror.values
         self.lag_totals = lag_totals
@@ -71,8 +73,7 @@ class SweepReceivers(Observable[[str]]):
         await self._mirror.run()
 
     async def select_receivers(self, receiver_ids: Iterable[str]) -> None:
-        if isinstance(self._mirror, SelectedMirror):
-            await self._mirror.select_names(receiver_ids)
+        await self._mirror.select_names(receiver_ids)
 
     async def synchronize_demands(self) -> None:
         """Wait until `demands` reflects every save that has committed."""
@@ -84,8 +85,8 @@ class SweepReceivers(Observable[[str]]):
             await self.rebuild_demands(self.fleet.topology, corrupt_ids)
 
     async def _wait_for_barrier(self) -> None:
-        revision = await self._cluster.receivers.write_demand_barrier(self._fence)
-        await self._mirror.wait_for_revision(require_commit(revision))
+        revisions = await self._cluster.receivers.write_demand_barrier(self._fence)
+        await self._mirror.wait_for_revisions([require_commit(x) for x in revisions])
 
     def select_open_demands(self, topology: Topology) -> dict[str, ReceiverDemand]:
         return {x: demand for x in topology.loops if (demand := self.demands.get(x)) and demand.open_count}
@@ -240,6 +241,7 @@ class SweepReceivers(Observable[[str]]):
     async def reconcile_fleet(self, pairs: ChangedPairs, new_version: int, compares: list[Compare]) -> None:
         """The head must name `new_version` as reconciling. Other nodes save under `compares`."""
         new = pairs.new
+        await revoke_stale_fences(self._cluster.store)  # Those of the earlier head.
 
         def inherit_as_receiver(receiver: str, state: ReceiverState | None) -> ReceiverState | None:
             state = state or ReceiverState(receiver, 0, 0, -1, (), (), {}, b"")

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from contextlib import aclosing, contextmanager
 
 from vantra.coordinator.analysis.outcomes import REPORT_PREFIX
+from vantra.store.groups import gather_results, list_data_stores
 from vantra.store.interface import Store
 from vantra.store.mirror import follow_prefix
 
@@ -16,7 +17,10 @@ class ReportTracker:
         self._waiters: dict[int, tuple[set[str], asyncio.Event]] = {}
 
     async def run(self) -> None:
-        async with aclosing(follow_prefix(self._store, REPORT_PREFIX)) as updates:
+        await gather_results(map(self._follow_store, list_data_stores(self._store)))
+
+    async def _follow_store(self, store: Store) -> None:
+        async with aclosing(follow_prefix(store, REPORT_PREFIX)) as updates:
             async for update in updates:
                 for change in update.changes:
                     round_id, _, loop_id = change.key.removeprefix(REPORT_PREFIX).partition("-")

@@ -16,6 +16,7 @@ from vantra.simulation.virtual.host import Host
 from vantra.simulation.virtual.loop_host import LoopHost
 from vantra.simulation.virtual.network import ANY_HOST, MessageFaults
 from vantra.simulation.virtual.node_host import NodeHost
+from vantra.simulation.virtual.store import StoreCluster
 from vantra.store.interface import StoreError, StoreUnavailableError
 
 MAX_CLOCK_STEP_SECONDS = 120.0
@@ -71,7 +72,7 @@ class ScheduleInjector:
         await asyncio.sleep(start_time + fault.earliest_time - self._event_loop.now)
         if loop_id := await self.wait_for_trigger(fault.trigger):
             await asyncio.sleep(fault.delay_seconds)
-            hosts = self.draw_hosts(fault.target, loop_id)
+            hosts = self.draw_hosts(fault.target, loop_id, fault.group_index)
             await asyncio.gather(*(self.inject_on_host(fault, host) for host in hosts))
 
     async def wait_for_trigger(self, trigger: str) -> str | None:
@@ -89,7 +90,7 @@ class ScheduleInjector:
         for future in self._waiters.pop(trigger, ()):
             future.set_result(loop_id)
 
-    def draw_hosts(self, target: Target, loop_id: str) -> list[Host]:
+    def draw_hosts(self, target: Target, loop_id: str, group_index: int | None = None) -> list[Host]:
         deployment = self._deployment
         candidates: list[Host]
         match target:
@@ -114,11 +115,11 @@ class ScheduleInjector:
                     deployment.hosts[x] for x in self._history.round_overlaps.owners.list_host_ids()
                 ]
             case Target.STORE_MEMBER:
-                candidates = deployment.store.members
+                candidates = self._get_store(group_index).members
             case Target.ALL_COORDINATORS:
                 return list(deployment.nodes)
             case Target.ALL_STORE_MEMBERS:
-                return deployment.store.members
+                return self._get_store(group_index).members
         return [self._rng.choice(candidates or deployment.nodes)]
 
     async def inject_on_host(self, fault: Fault, host: Host) -> None:
@@ -148,7 +149,7 @@ class ScheduleInjector:
     def _apply_fault(self, fault: Fault, host: Host) -> contextlib.ExitStack:
         """Start `fault`, and return the context whose exit ends it."""
         network, undo, severity = self._deployment.network, contextlib.ExitStack(), abs(fault.severity)
-        for link in self._list_blocked_links(fault.kind, host.id):
+        for link in self._list_blocked_links(fault, host.id):
             network.blocked_links.append(link)
             undo.callback(network.blocked_links.remove, link)
         match fault.kind:
@@ -172,8 +173,9 @@ class ScheduleInjector:
                     if host.id in (connection.client.name, connection.server.name):
                         connection.close()
             case Kind.STORE_FULL:
-                self._deployment.store.is_full = True
-                undo.callback(setattr, self._deployment.store, "is_full", False)
+                store = self._get_store(fault.group_index)
+                store.is_full = True
+                undo.callback(setattr, store, "is_full", False)
             case Kind.CLOCK_STEP:
                 seconds = MAX_CLOCK_STEP_SECONDS * fault.severity**3
                 host.clock_offset += seconds
@@ -204,13 +206,18 @@ class ScheduleInjector:
         elif fault.kind is Kind.OWNER_ABORT and host.agent:
             host.process.schedule_call(0.0, host.agent.abort_experiment)
 
-    def _list_blocked_links(self, kind: Kind, host_id: str) -> Iterator[tuple[str, str]]:
+    def _get_store(self, group_index: int | None) -> StoreCluster:
+        store = self._deployment.store
+        return store if group_index is None else store.groups[group_index]
+
+    def _list_blocked_links(self, fault: Fault, host_id: str) -> Iterator[tuple[str, str]]:
+        kind = fault.kind
         if kind in (Kind.PARTITION, Kind.INBOUND_PARTITION):
             yield ANY_HOST, host_id
         if kind in (Kind.PARTITION, Kind.OUTBOUND_PARTITION):
             yield host_id, ANY_HOST
         if kind is Kind.STORE_PARTITION:
-            for member in self._deployment.store.members:
+            for member in self._get_store(fault.group_index).members:
                 yield from ((host_id, member.id), (member.id, host_id))
 
     async def _restore_backup(self, fault: Fault) -> None:

@@ -37,6 +37,7 @@ def run_schedule(schedule: FaultSchedule, *, uses_scripted_detector: bool = Fals
         schedule.scenario,
         schedule.seed,
         node_count=schedule.node_count,
+        group_count=schedule.group_count,
         uses_scripted_detector=uses_scripted_detector,
     )
     history = History(deployment)

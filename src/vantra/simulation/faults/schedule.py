@@ -105,6 +105,7 @@ class Fault(msgspec.Struct, frozen=True):
     earliest_time: float = 0.0
     delay_seconds: float = 0.0
     severity: float = 1.0  # From -1 to 1. Scales a clock error or the probabilities of message faults.
+    group_index: int | None = None  # The data group that stands for the store in its kind and its target.
 
 
 class SafetyKind(StrEnum):
@@ -171,6 +172,7 @@ class FaultSchedule:
     # The loops that the scenario's `changes` add are spares, which only these add.
     change_faults: tuple[ChangeFault, ...] = ()
     partition_loop_count: int | None = None  # It forces a cut into partitions of this size.
+    group_count: int = 0  # Of data groups.
 
 
 def generate_schedule(seed: int) -> FaultSchedule:
@@ -230,6 +232,34 @@ def generate_partitioned_schedule(seed: int) -> FaultSchedule:
         partition_loop_count=rng.randint(3, 6),
     )
     return _add_changes(schedule) if rng.random() < 0.3 else schedule
+
+
+def add_data_groups(schedule: FaultSchedule) -> FaultSchedule:
+    """Spread the receivers over 2 to 4 data groups, and add outages of one group and of its members."""
+    rng, settings = random.Random(f"{schedule.seed}/data groups"), schedule.scenario.fleet.settings
+    group_count, round_seconds = rng.randint(2, 4), settings.max_hold_seconds + settings.min_rest_seconds
+    members = (Target.STORE_MEMBER, Target.ALL_STORE_MEMBERS, Target.ALL_STORE_MEMBERS)
+    targets = {
+        **dict.fromkeys((Kind.PAUSE, Kind.CRASH, Kind.PARTITION, Kind.OUTBOUND_PARTITION), members),
+        Kind.MESSAGE_FAULTS: members,
+        Kind.STORE_PARTITION: _COORDINATORS,
+        Kind.STORE_FULL: (Target.ALL_STORE_MEMBERS,),
+    }
+
+    def add_faults(faults: tuple[Fault, ...]) -> tuple[Fault, ...]:
+        for _ in range(rng.randint(3, 8)):
+            fault = _generate_fault(list(targets), rng.uniform(0, 4 * round_seconds), rng)
+            trigger = rng.choice((fault.trigger, "SubmitObservation"))
+            target, index = rng.choice(targets[fault.kind]), rng.randrange(group_count)
+            faults += (replace(fault, trigger=trigger, target=target, group_index=index),)
+        return faults
+
+    return dataclasses.replace(
+        schedule,
+        group_count=group_count,
+        faults=add_faults(schedule.faults),
+        diagnosis_faults=schedule.diagnosis_faults and add_faults(schedule.diagnosis_faults),
+    )
 
 
 def _generate_owner_faults(round_seconds: float, rng: random.Random) -> list[Fault]:

@@ -37,6 +37,7 @@ class ProcessCounts:
     workers_per_node: int
     plant_count: int
     hosts_per_plant: int
+    data_group_count: int = 0
 
 
 def _compute_trial_rate(scenario: Scenario) -> float:
@@ -111,7 +112,11 @@ async def open_demo(
     has_partitions = any(fault.kind == "partition" for fault in scenario.plant.faults)
     route_link = links.route_link if has_partitions else None
     cluster = LocalCluster(
-        directory / "cluster", speed=speed, worker_count=counts.workers_per_node, route_link=route_link
+        directory / "cluster",
+        speed=speed,
+        worker_count=counts.workers_per_node,
+        data_group_count=counts.data_group_count,
+        route_link=route_link,
     )
 
     def list_endpoints(host_name: str) -> list[str]:

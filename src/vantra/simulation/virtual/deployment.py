@@ -28,7 +28,7 @@ from vantra.simulation.virtual.network import ANY_HOST, Network
 from vantra.simulation.virtual.node_host import SIMULATED_TIMING, NodeHost
 from vantra.simulation.virtual.snapshot import StoreSnapshot, restore_snapshot
 from vantra.simulation.virtual.store import StoreCluster
-from vantra.store.interface import Put, StoreError, StoreUnavailableError
+from vantra.store.interface import StoreError, StoreUnavailableError
 from vantra.store.memory import MemoryStore
 from vantra.store.sweeps import CONTROL_CODEC, CONTROL_KEY
 
@@ -51,6 +51,7 @@ class Deployment:
         *,
         previous: StoreSnapshot | None = None,
         node_count: int = 3,
+        group_count: int = 0,
         timing: CoordinatorTiming = SIMULATED_TIMING,
         uses_scripted_detector: bool = False,
         batches_reads: bool = False,
@@ -64,6 +65,7 @@ class Deployment:
         )
         self.network = Network(self.event_loop, seed)
         self.store = StoreCluster(self.network, MemoryStore(), node_count, seed)
+        self.store.add_groups(group_count, seed)
         self._previous = previous
         self._unix_offset = _find_next_run_time(previous) if previous else FIRST_UNIX_TIME
         self._rng = random.Random(f"{seed}/operator")
@@ -75,7 +77,9 @@ class Deployment:
         self._definitions = {loop.id: loop for loop in scenario.fleet.loops}
         self.initial_fleet = scenario.build_initial_fleet()
         self.loops: dict[str, LoopHost] = {}  # Those whose tuners have not ended.
-        self.hosts: dict[str, Host] = {host.id: host for host in (*self.store.members, *self.nodes)}
+        self.hosts: dict[str, Host] = {
+            host.id: host for host in (*self.store.list_all_members(), *self.nodes)
+        }
         if reserved_ids := sorted(self.hosts.keys() & self._definitions.keys()):
             raise SimulationError(f"the loop id {reserved_ids[0]!r} is reserved for a simulated node")
         for loop in self.initial_fleet.loops:
@@ -103,8 +107,9 @@ class Deployment:
             await restore_snapshot(self._previous, self.store.data)
             for node, writes in zip(self.nodes, self._previous.node_bundles, strict=False):
                 node.item_store.write_bundles(writes)
-        self.event_loop.root.start_service(self.store.run_compaction())
-        for host in (*self.store.members, *self.nodes):
+        for store in (self.store, *self.store.groups):
+            self.event_loop.root.start_service(store.run_compaction())
+        for host in (*self.store.list_all_members(), *self.nodes):
             host.start_process()
         await self.wait_until(lambda: all(node.is_ready for node in self.nodes), "the coordinators to start")
         await self.retry_request(lambda node: node.fleets.apply_fleet(self.initial_fleet))
@@ -228,22 +233,20 @@ class Deployment:
             is_pending &= self.event_loop.now < deadline
 
     async def take_snapshot(self) -> StoreSnapshot:
-        page = await self.store.data.get_range("")
+        entries = await self.store.read_all_entries()
         unix_time, bundles = (
             self._unix_offset + self.event_loop.now,
             [x.item_store.export_bundles() for x in self.nodes],
         )
-        return StoreSnapshot(page.entries, page.revision, unix_time, node_bundles=bundles)
+        return StoreSnapshot(entries, self.store.data.revision, unix_time, node_bundles=bundles)
 
     async def restore_backup(self, backup: StoreSnapshot) -> None:
         """Restart every coordinator on a new store with the keys of `backup`, in a new token epoch."""
-        data = MemoryStore()
-        for entry in backup.entries:
-            await data.commit([], [Put(entry.key, entry.value)])
+        stores = await self.store.load_entries(backup.entries)
         await start_new_epoch(
-            data, max(self._unix_offset, *(n.unix_offset for n in self.nodes)) + self.event_loop.now
+            stores[0], max(self._unix_offset, *(n.unix_offset for n in self.nodes)) + self.event_loop.now
         )
-        self.store.data, self.store.compacted_revision = data, 0
+        self.store.replace_data(stores)
         for node in self.nodes:
             node.kill_process()
             node.start_process()

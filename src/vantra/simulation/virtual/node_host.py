@@ -14,7 +14,7 @@ from vantra.simulation.virtual.analysis_process import VirtualAnalysisProcess
 from vantra.simulation.virtual.host import Host
 from vantra.simulation.virtual.network import ServerSession
 from vantra.simulation.virtual.peer_transport import SimulatedPeerTransport
-from vantra.simulation.virtual.store import StoreClient, StoreCluster
+from vantra.simulation.virtual.store import StoreCluster
 from vantra.store.items import ItemStore
 
 # A server's heartbeats would dominate the run time, so these are slower and failover takes 100 s.
@@ -56,7 +56,7 @@ class NodeHost(Host):
     async def run_process(self, rng: random.Random) -> None:
         self.coordinator = Coordinator(
             self.id,
-            StoreClient(self._store, self.process, self._index),
+            self._store.create_client(self.process, self._index),
             self,
             rng,
             get_unix_time=lambda: self.unix_offset + self.event_loop.now,

@@ -10,6 +10,7 @@ from typing import Any, TypeVar
 from vantra.simulation.virtual.event_loop import Process
 from vantra.simulation.virtual.host import Host
 from vantra.simulation.virtual.network import Network
+from vantra.store.groups import combine_stores
 from vantra.store.interface import (
     Change,
     CompactedError,
@@ -18,15 +19,18 @@ from vantra.store.interface import (
     Entry,
     Page,
     Put,
+    Store,
     StoreError,
     StoreFullError,
     StoreUnavailableError,
 )
 from vantra.store.memory import MemoryStore
+from vantra.store.placement import FENCE_PREFIX, PER_GROUP_KEYS
 
 Result = TypeVar("Result")
 Operation = Callable[[], Coroutine[Any, Any, Result]]
 
+GROUP_MEMBER_COUNT = 3
 ELECTION_SECONDS = 1.2
 REQUEST_TIMEOUT_SECONDS = 2.0
 WATCH_TIMEOUT_SECONDS = 3.0
@@ -34,14 +38,51 @@ COMPACTION_INTERVAL_SECONDS = 120.0
 
 
 class StoreCluster:
-    def __init__(self, network: Network, data: MemoryStore, member_count: int, seed: int) -> None:
+    def __init__(
+        self, network: Network, data: MemoryStore, member_count: int, seed: int, name: str = "store"
+    ) -> None:
         self.network = network
         self.data = data
-        self.members = [Host(network.event_loop, f"store-{index}", seed) for index in range(member_count)]
+        self.members = [Host(network.event_loop, f"{name}-{index}", seed) for index in range(member_count)]
+        self.groups: list[StoreCluster] = []  # With data groups, this is the control store.
         self.is_full = False
         self.compacted_revision = 0
         self._leader: Host | None = self.members[0]
         self._elected_at = 0.0
+
+    def add_groups(self, group_count: int, seed: int) -> None:
+        self.groups = [
+            StoreCluster(self.network, MemoryStore(), GROUP_MEMBER_COUNT, seed, f"group-{index}-store")
+            for index in range(group_count)
+        ]
+
+    def list_all_members(self) -> list[Host]:
+        return [member for cluster in (self, *self.groups) for member in cluster.members]
+
+    async def read_all_entries(self) -> list[Entry]:
+        """Return the keys of all stores as those of one."""
+        entries = {
+            x.key: x for store in (self, *self.groups) for x in (await store.data.get_range("")).entries
+        }
+        return [entry for key, entry in sorted(entries.items()) if not key.startswith(FENCE_PREFIX)]
+
+    def replace_data(self, stores: Sequence[MemoryStore]) -> None:
+        """`stores` are from `load_entries`."""
+        for cluster, data in zip((self, *self.groups), stores, strict=True):
+            cluster.data, cluster.compacted_revision = data, 0
+
+    async def load_entries(self, entries: Sequence[Entry]) -> list[MemoryStore]:
+        """Return a new control store and new data groups with `entries`, as a restore writes them."""
+        control, *groups = stores = [MemoryStore() for _ in (self, *self.groups)]
+        store = combine_stores(control, groups)
+        for entry in entries:
+            for target in groups if groups and entry.key in PER_GROUP_KEYS else [store]:
+                await target.commit([], [Put(entry.key, entry.value)])
+        return stores
+
+    def create_client(self, process: Process, member_index: int) -> Store:
+        control, *groups = (StoreClient(x, process, member_index) for x in (self, *self.groups))
+        return combine_stores(control, groups)
 
     async def run_compaction(self) -> None:
         while True:
@@ -53,6 +94,8 @@ class StoreCluster:
 
     def update_leader(self) -> None:
         """Call after a fault starts or ends."""
+        for group in self.groups:
+            group.update_leader()
         if self._leader is None or not self._has_quorum(self._leader):
             self._leader = next(filter(self._has_quorum, self.members), None)
             self._elected_at = self.network.event_loop.now + ELECTION_SECONDS
