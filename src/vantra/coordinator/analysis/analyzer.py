@@ -38,7 +38,7 @@ MAX_CONCURRENT_ANALYSES = 16 * BATCH_SIZE
 BATCH_INTERVAL_SECONDS = 0.25
 # With this many analyses queued, saves wait for that interval too. Results from many nodes arrive singly.
 MIN_BACKLOG_COUNT = 3 * BATCH_SIZE
-_THIS_WORKER = ""
+_THIS_WORKER = "this worker"
 
 
 def _count_loops(active_round: ActiveRound) -> int:
