@@ -15,10 +15,12 @@ from vantra.coordinator.round_feed import ActiveRound
 from vantra.coordinator.sweeps.claims import SharedReservations, StartSchedule
 from vantra.coordinator.sweeps.context import ClusterState
 from vantra.fleet.compatibility import requires_new_rounds
+from vantra.planning.rounds.experiments import shift_round
 from vantra.planning.sweeps.false_alarm_pool import FalseAlarmPool
 from vantra.planning.sweeps.ledger import DAY_SECONDS, WEEK_SECONDS, LoopUsage, RoundUsage, SweepLedger
 from vantra.planning.sweeps.patch_review import list_forbidden_experiments, review_patch
 from vantra.planning.sweeps.reservations import Reservation, ReservationConflictError, build_reservation
+from vantra.planning.sweeps.round_spacing import find_start_delay
 from vantra.protocol.rounds import RoundPlan
 from vantra.store.codec import SkipCorruptRecord
 from vantra.store.interface import Compare
@@ -103,11 +105,13 @@ class RoundWriter:
         partition_id: str,
         held_quota: int | None,
         planned_after_id: int | None = None,
+        latest_end: float = -math.inf,
     ) -> ActiveRound:
         """Save a plan for `fleet`, and replace the partition's claim with the round's reservation.
 
         Its experiments that later fleet changes forbid start as cancelled. `planned_after_id` is the result
-        of `synchronize_rounds` before the plan read the ledger. Raises `RoundConflictError`.
+        of `synchronize_rounds` before the plan read the ledger. A large round may be delayed until it ends at
+        `latest_end`, so that it does not start together with another. Raises `RoundConflictError`.
         """
         reservation = await self._cluster.run_blocking(build_reservation, fleet.topology, plan, held_quota)
         counter: RoundCounter | None = None  # Of the last attempt.
@@ -121,6 +125,7 @@ class RoundWriter:
                 self._check_reservation(plan, fleet, partition_id, reservation)
                 if planned_after_id is not None:
                     await self._check_finished_rounds(plan, counter.list_later_ids(planned_after_id))
+                plan = await self._space_round(plan, fleet, latest_end)
                 if revision := await self._commit_round(compares, counter, plan, fleet, held_quota):
                     self._unfinished_ids.add(plan.id)
                     self.reservations.add_reservation(plan.id, reservation)
@@ -202,6 +207,13 @@ class RoundWriter:
 
     async def _update_credit(self) -> None:
         """Bring the credit of `false_alarms` up to date, if it does not follow every receiver's demand."""
+
+    async def _space_round(self, plan: RoundPlan, fleet: FleetVersion, latest_end: float) -> RoundPlan:
+        others = [x.index.plan for x in self.list_sweep_rounds() if not x.is_cancelled]
+        delay = find_start_delay(plan, others, fleet.topology, self.ledger.late_grant_fraction)
+        if (seconds := min(delay, latest_end - plan.end)) < 1:
+            return plan
+        return await self._cluster.run_blocking(shift_round, plan, math.floor(seconds))
 
     def _check_reservation(
         self, plan: RoundPlan, fleet: FleetVersion, partition_id: str, reservation: Reservation

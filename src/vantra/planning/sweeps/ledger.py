@@ -15,6 +15,7 @@ from vantra.protocol.records import VoidReason
 from vantra.protocol.rounds import HeldTime, HoldRole
 from vantra.protocol.sweeps import LoopCost, SweepProgress
 
+RECENT_EXPERIMENT_COUNT = 8000  # The length of a moving average, or about four large rounds.
 DAY_SECONDS = 24 * 3600.0
 WEEK_SECONDS = 7 * DAY_SECONDS
 
@@ -172,6 +173,7 @@ class SweepLedger:
         self.totals = SweepProgress()
         self.last_hold_end = -math.inf  # Of any loop.
         self.false_alarm_charge = 0.0
+        self.late_grant_fraction = 0.0  # Of the recent experiments.
         self.restored_at = -math.inf  # The pulses before this time are unknown.
         self._unavailable_loops: set[str] = set()
         # By loop id, a flat sequence of (end, held seconds, pulse count).
@@ -199,6 +201,9 @@ class SweepLedger:
         for loop_id, loop_usage in usage.loops.items():
             self.accounts.setdefault(loop_id, SweepAccount()).add_usage(loop_usage)
         self.false_alarm_charge += usage.false_alarm_charge
+        count = max(usage.experiment_count, RECENT_EXPERIMENT_COUNT)
+        late_count = usage.voids.get(VoidReason.LATE_GRANT, 0)
+        self.late_grant_fraction += (late_count - self.late_grant_fraction * usage.experiment_count) / count
         self._unavailable_loops.update(usage.unavailable_loops)
         totals, loops = self.totals, usage.loops.values()
         held_seconds = sum(loop.held_seconds for loop in loops)

@@ -1,0 +1,36 @@
+"""Keeps the large rounds of different partitions from starting together.
+
+Their lease requests would arrive together, and a late grant voids its experiment. So each large round has an
+interval from its start in which no other starts. The intervals grow while grants are late, because a void
+wastes held time, whereas a later start costs only duration.
+"""
+
+from collections.abc import Iterable
+
+from vantra.fleet.topology import Topology
+from vantra.protocol.rounds import RoundPlan
+
+MIN_SPACED_HOLD_COUNT = 1000
+# The intervals of rounds that hold each loop once add up to between these multiples of a hold and its rest.
+MIN_CYCLE_COUNT = 0.6
+MAX_CYCLE_COUNT = 3.0
+LATE_FRACTION_PER_CYCLE = 0.03  # Of the recent experiments. Each such fraction adds one cycle.
+
+
+def find_start_delay(
+    plan: RoundPlan, other_plans: Iterable[RoundPlan], topology: Topology, late_grant_fraction: float
+) -> float:
+    """Return the shortest delay after which the interval of `plan` overlaps none of `other_plans`."""
+    if len(plan.holds) < MIN_SPACED_HOLD_COUNT:
+        return 0.0
+    cycle_count = min(MIN_CYCLE_COUNT + late_grant_fraction / LATE_FRACTION_PER_CYCLE, MAX_CYCLE_COUNT)
+
+    def compute_interval_seconds(x: RoundPlan) -> float:
+        cycle_seconds = x.end - x.start + topology.settings.min_rest_seconds
+        return cycle_count * cycle_seconds * len(x.holds) / len(topology.loops)
+
+    start, seconds = plan.start, compute_interval_seconds(plan)
+    for other in sorted(other_plans, key=lambda x: x.start):
+        if len(other.holds) >= MIN_SPACED_HOLD_COUNT and start + seconds > other.start:
+            start = max(start, other.start + compute_interval_seconds(other))
+    return start - plan.start
