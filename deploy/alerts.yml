@@ -30,6 +30,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The store is out of space, so no new experiment starts.
+      - alert: VantraDataGroupUnavailable
+        expr: max by (group) (vantra_data_group_available) == 0 or max by (group) (vantra_data_group_full) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Data group {{ $labels.group }} has no quorum or no space, so its results are not saved.
       - alert: VantraNodeUnavailable
         expr: up{job="vantra"} == 0 or vantra_quorum == 0
         for: 5m

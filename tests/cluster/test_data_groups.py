@@ -8,6 +8,8 @@ import msgspec
 import pytest
 
 from tests.cluster.harness import VOTING_MESSAGE, create_node_cluster, run_vantra, wait_until
+from tests.cluster.test_joined_nodes import open_client, wait_for_response
+from vantra.api.errors import ApiError
 from vantra.cluster.config import CONFIG_FILE, load_node_config
 from vantra.cluster.node_addition import add_nodes
 from vantra.store.format import FORMAT_KEY
@@ -122,3 +124,27 @@ async def test_node_with_another_number_of_groups_refuses_to_run(tmp_path):
         path.write_text(json.dumps(settings))
         exit_code, output = await run_vantra("node", cluster.configs[0].directory, "--workers=0")
         assert exit_code == 1 and "the store has 1 data groups, and node.json has 0" in output
+
+
+async def test_status_metrics_and_readiness_show_a_group_without_a_quorum(tmp_path):
+    async with create_node_cluster(tmp_path / "cluster", 1, [(0,), (0, 1, 2)]) as cluster:
+        cluster.start_nodes(0, worker_count=1)
+        await start_nodes(cluster, 1, 2)
+        client = open_client(cluster, 0)
+
+        async def wait_for_groups(*expected):
+            def list_states(status):
+                return tuple((x["is_available"], x["voting_member_count"]) for x in status["data_groups"])
+
+            await wait_for_response(client, "/v1/status", lambda status: list_states(status) == expected)
+
+        await wait_for_groups((True, 1), (True, 3))
+        await cluster.kill_nodes(1)
+        await wait_for_groups((True, 1), (True, 2))
+        await wait_for_response(client, "/readyz")
+        await cluster.kill_nodes(2)
+        await wait_for_groups((True, 1), (False, 0))
+        metrics = b"".join([chunk async for chunk in client.stream_body("/metrics")]).decode()
+        assert 'vantra_data_group_available{group="1"} 0.0' in metrics and "vantra_quorum 1.0" in metrics
+        with pytest.raises(ApiError, match="member of data group 1"):
+            await client.get("/readyz")

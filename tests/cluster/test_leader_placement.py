@@ -11,10 +11,10 @@ import pytest
 from tests.agent.harness import use_virtual_time
 from tests.cluster.harness import wait_until
 from vantra.cluster.etcd import leader_placement
-from vantra.cluster.etcd.admin import Member, MemberStatus
+from vantra.cluster.etcd.admin import Member
 from vantra.cluster.etcd.leader_placement import Voter, read_flush_totals, transfer_if_slow
 from vantra.cluster.etcd.reports import DataHash
-from vantra.store.etcd_gateway import ReplyHeader
+from vantra.store.etcd_gateway import MemberStatus, ReplyHeader
 from vantra.store.interface import StoreUnavailableError
 
 FLUSHES_PER_SECOND = 50

@@ -11,8 +11,7 @@ import pytest
 from tests.agent.harness import use_virtual_time
 from vantra.cluster.config import NodeAddress
 from vantra.cluster.etcd import slow_leader
-from vantra.cluster.etcd.admin import MemberStatus
-from vantra.store.etcd_gateway import ReplyHeader
+from vantra.store.etcd_gateway import MemberStatus, ReplyHeader
 
 
 @pytest.mark.parametrize(

@@ -15,6 +15,7 @@ from vantra.api.admission import Priority, ReadAdmission
 from vantra.api.agent_limits import LoopLimits
 from vantra.api.credentials import Principal, Role
 from vantra.api.errors import ApiError
+from vantra.api.group_health import GroupHealth
 from vantra.api.keepalives import KeepaliveSender
 from vantra.api.metrics import WorkerMetrics
 from vantra.api.pauses import PauseMonitor
@@ -56,6 +57,7 @@ class Services:
     admission: ReadAdmission = field(default_factory=ReadAdmission, kw_only=True)
     pauses: PauseMonitor = field(kw_only=True)
     loop_activity: LoopActivity = field(kw_only=True)
+    group_health: GroupHealth = field(kw_only=True)
     cursor_pin: CursorPin = field(default_factory=CursorPin, kw_only=True)
 
     @property

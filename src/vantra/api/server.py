@@ -32,6 +32,7 @@ from vantra.api.access import AccessControl
 from vantra.api.alertmanager import AlertPublisher
 from vantra.api.application import create_application
 from vantra.api.credentials import Role, issue_credential
+from vantra.api.group_health import GroupHealth
 from vantra.api.keepalives import KeepaliveSender
 from vantra.api.listener import accept_connections, open_listeners
 from vantra.api.logs import configure_logging
@@ -108,6 +109,7 @@ async def open_worker(
         cleanup.callback(item_store.close)
         cleanup.callback(undo_log.close)
         cleanup.push_async_callback(peer_client.close)
+        cleanup.push_async_callback(services.group_health.close)
         for service in (services.coordinator, services.access):
             cleanup.callback(group.create_task(service.run()).cancel)
         is_serving = settings.role is not CoordinatorRole.PLANNER
@@ -203,6 +205,7 @@ def _create_services(
         probe_member,
         get_access_error,
         pauses=PauseMonitor(coordinator.service_clock),
+        group_health=GroupHealth(settings, store),
         loop_activity=LoopActivity(store, coordinator.rounds),
     )
 

@@ -75,6 +75,9 @@ def _print_status(status: dict[str, Any]) -> None:
             "next round": format_time(status.get("next_round_at")),
         }
     )
+    if groups := status.get("data_groups"):
+        print()
+        print_table(("data group", "state", "voting members", "used MB"), map(_describe_group, groups))
     if status.get("is_store_full"):
         print(
             "\nerror: the store is full, so no experiment starts and no result is saved."
@@ -94,6 +97,12 @@ def _print_status(status: dict[str, Any]) -> None:
     if faults := status.get("misbehaving_loops"):
         print()
         print_table(("misbehaving loop", "detail"), faults.items())
+
+
+def _describe_group(group: dict[str, Any]) -> tuple[object, ...]:
+    state = "UNAVAILABLE" if not group["is_available"] else "FULL" if group["is_full"] else "available"
+    members = "{voting_member_count} of {member_count}".format(**group)
+    return group["index"], state, members, round(group["used_bytes"] / 1e6)
 
 
 def _print_obstacles(sweep: dict[str, Any]) -> None:

@@ -47,6 +47,20 @@ class HeaderReply(msgspec.Struct):
     header: ReplyHeader
 
 
+class MemberStatus(HeaderReply, rename="camel"):
+    version: str = ""
+    leader: int = 0
+    raft_index: int = 0
+    raft_applied_index: int = 0
+    db_size: int = 0
+    db_size_in_use: int = 0
+    errors: tuple[str, ...] = ()
+
+    @property
+    def has_space_alarm(self) -> bool:
+        return any("NOSPACE" in error for error in self.errors)
+
+
 _ERROR_TYPES: dict[str, type[StoreError]] = {
     "required revision has been compacted": CompactedError,
     "required revision is a future revision": FutureRevisionError,

@@ -10,6 +10,7 @@ from aiohttp import web
 from prometheus_client.core import GaugeMetricFamily, Metric
 
 from vantra.api.errors import ApiError
+from vantra.api.group_health import DataGroupStatus
 from vantra.api.metrics import EXPOSITION_MEDIA_TYPE
 from vantra.api.readiness import is_ready_or_full, require_ready_or_full
 from vantra.api.routing import PUBLIC, READERS, READERS_AND_LOOPS, RequestContext, RouteTable
@@ -26,6 +27,13 @@ routes = RouteTable()
 MAX_QUARANTINE_SERIES = 100
 MAX_LISTED_FAULTS = 20
 _STORE_TIMEOUT_SECONDS = 2.0
+_GROUP_GAUGES = (
+    ("available", "is_available", "1 if the data group has a quorum."),
+    ("full", "is_full", "1 if it refuses writes for space."),
+    ("members", "member_count", "Its configured members."),
+    ("voting_members", "voting_member_count", "Those that have caught up with its quorum."),
+    ("used_bytes", "used_bytes", "The part of its database that is in use."),
+)
 
 
 class Status(SweepStatus, frozen=True, kw_only=True):
@@ -38,6 +46,7 @@ class Status(SweepStatus, frozen=True, kw_only=True):
     misbehaving_loops: dict[str, str]  # By loop id: what its agent has recently done wrong.
     is_store_full: bool  # No experiment starts, and no result is saved.
     is_restore_unconfirmed: bool  # No experiment starts.
+    data_groups: list[DataGroupStatus]  # At most 2 s old. Empty for a cluster with one etcd.
 
 
 class Health(msgspec.Struct, frozen=True):
@@ -50,7 +59,7 @@ class Health(msgspec.Struct, frozen=True):
 async def get_status(context: RequestContext) -> Status:
     """Get the service time, the sweep's progress and the counts of holds, quarantines and stops."""
     require_ready_or_full(context.services)
-    coordinator = context.coordinator
+    coordinator, data_groups = context.coordinator, await context.services.group_health.list_statuses()
     status, redactor = await coordinator.sweeps.get_status(), context.redactor
     sweep, diagnosis = (x and redactor.redact_sweep(x) for x in (status.sweep, status.side_diagnosis))
     pending_changes = redactor.redact_pending_changes(status.pending_changes)
@@ -68,6 +77,7 @@ async def get_status(context: RequestContext) -> Status:
         misbehaving_loops=dict(itertools.islice(faults.items(), MAX_LISTED_FAULTS)),
         is_store_full=coordinator.election.is_store_full,
         is_restore_unconfirmed=coordinator.quarantines.is_restore_unconfirmed,
+        data_groups=data_groups,
     )
 
 
@@ -100,7 +110,7 @@ async def check_liveness(context: RequestContext) -> Health:
 
 @routes.register_route("GET", "/readyz", PUBLIC, requires_ready=False)
 async def check_readiness(context: RequestContext) -> Health:
-    """Succeed after a linearizable read, if the node's etcd member and evidence have caught up."""
+    """Succeed after a linearizable read, if the node's etcd members and evidence have caught up."""
     if not context.services.is_ready:
         message = "the node is starting or has no quorum, or it waits until every node is upgraded"
         if context.services.get_access_error():  # This route is public, so it names no endpoint.
@@ -114,6 +124,8 @@ async def check_readiness(context: RequestContext) -> Health:
             await probe_member()
         except StoreError as error:
             raise ApiError(503, "not_ready", "the node's etcd member is down or catching up") from error
+    if (index := await context.services.group_health.find_lagging_group()) is not None:
+        raise ApiError(503, "not_ready", f"the node's member of data group {index} is down or catching up")
     try:
         async with asyncio.timeout(_STORE_TIMEOUT_SECONDS):
             await context.coordinator.reconciler.is_restored.wait()
@@ -125,7 +137,7 @@ async def check_readiness(context: RequestContext) -> Health:
 @routes.register_route("GET", "/metrics", READERS, requires_ready=False, response_media_types=("text/plain",))
 async def get_metrics(context: RequestContext) -> web.StreamResponse:
     """Get the Prometheus metrics of all of the node's workers."""
-    families: list[Metric] = []
+    families = list(_collect_group_metrics(await context.services.group_health.list_statuses()))
     status = None
     if is_ready_or_full(context.services):
         with suppress(ApiError, StoreError, TimeoutError):
@@ -135,6 +147,12 @@ async def get_metrics(context: RequestContext) -> web.StreamResponse:
     families.append(GaugeMetricFamily("vantra_quorum", "1 if the scrape read the store.", status is not None))
     body = await context.services.metrics.render_exposition(families)
     return web.Response(body=body, headers={"Content-Type": EXPOSITION_MEDIA_TYPE})
+
+
+def _collect_group_metrics(groups: list[DataGroupStatus]) -> Iterator[Metric]:
+    for name, field, documentation in _GROUP_GAUGES:
+        values = {str(group.index): int(getattr(group, field)) for group in groups}
+        yield _build_gauge(f"vantra_data_group_{name}", documentation, "group", values)
 
 
 def _collect_safety_metrics(coordinator: Coordinator, *, has_quorum: bool) -> Iterator[Metric]:

@@ -10,7 +10,7 @@ from vantra.cluster.config import NodeConfig
 from vantra.cluster.errors import ClusterError
 from vantra.cluster.etcd.binary import is_supported_version
 from vantra.store.etcd import RETRY_TIMEOUT_SECONDS
-from vantra.store.etcd_gateway import EtcdGateway, HeaderReply
+from vantra.store.etcd_gateway import EtcdGateway, MemberStatus
 from vantra.store.etcd_selector import PROBE_TIMEOUT_SECONDS, probe_member
 from vantra.store.interface import StoreError
 
@@ -24,20 +24,6 @@ class Member(msgspec.Struct, rename={"id": "ID", "peer_urls": "peerURLs", "is_le
     id: int
     peer_urls: list[str]
     is_learner: bool = False
-
-
-class MemberStatus(HeaderReply, rename="camel"):
-    version: str = ""
-    leader: int = 0
-    raft_index: int = 0
-    raft_applied_index: int = 0
-    db_size: int = 0
-    db_size_in_use: int = 0
-    errors: tuple[str, ...] = ()
-
-    @property
-    def has_space_alarm(self) -> bool:
-        return any("NOSPACE" in error for error in self.errors)
 
 
 class Record(msgspec.Struct, frozen=True):

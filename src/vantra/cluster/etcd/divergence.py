@@ -12,11 +12,12 @@ from contextlib import AsyncExitStack
 from pathlib import Path
 
 from vantra.cluster.config import NodeAddress, NodeConfig
-from vantra.cluster.etcd.admin import MemberClient, MemberStatus
+from vantra.cluster.etcd.admin import MemberClient
 from vantra.cluster.etcd.corrupt_values import MemberReader, count_corrupt_values
 from vantra.cluster.etcd.recovery_rules import get_quorum_size
 from vantra.cluster.etcd.reports import HASH_TIMEOUT_SECONDS, DataHash, ReportExchange
 from vantra.store.etcd import EtcdStore
+from vantra.store.etcd_gateway import MemberStatus
 from vantra.store.interface import StoreError
 
 RETRY_SECONDS = 5.0

@@ -5,10 +5,11 @@ import logging
 from contextlib import suppress
 
 from vantra.cluster.config import NodeConfig
-from vantra.cluster.etcd.admin import MemberClient, MemberStatus
+from vantra.cluster.etcd.admin import MemberClient
 from vantra.cluster.etcd.member_disk import MemberDisk
 from vantra.cluster.etcd.recovery_rules import MemberState, NodeReport, get_quorum_size
 from vantra.cluster.etcd.reports import ReportExchange
+from vantra.store.etcd_gateway import MemberStatus
 from vantra.store.interface import CompactedError, StoreError
 
 CHECK_INTERVAL_SECONDS = 1.0

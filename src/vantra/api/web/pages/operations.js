@@ -176,6 +176,14 @@ function createSweepCard(status) {
           "danger",
           "The store is full, so no experiment starts and no result is saved. Raise etcd's quota or free disk space.",
         ),
+      ...(status.data_groups ?? [])
+        .filter((group) => !group.is_available || group.is_full)
+        .map((group) =>
+          createNotice(
+            "danger",
+            `Data group ${group.index} is ${group.is_available ? "full" : "unavailable"}, so its receivers' results are not saved.`,
+          ),
+        ),
       status.is_restore_unconfirmed &&
         createNotice(
           "danger",
