@@ -1,8 +1,11 @@
 """Record the detector's inputs in simulated sweeps, and replay them to time it or to compare two versions.
 
-python -m benchmarks.detector_replay record DIRECTORY ordinary:1 varied:2 composed:0-19 irregular:0-27
+python -m benchmarks.detector_replay record DIRECTORY jobs:1 ordinary:1 varied:2 composed:0-19 irregular:0-9
 python -m benchmarks.detector_replay replay DIRECTORY --save BEFORE
 python -m benchmarks.detector_replay replay DIRECTORY --compare BEFORE
+
+A sweep of the kind `jobs` has a coordinator and agents. Its analyses are replayed as a node's analysis
+process runs them, from and to their stored form. The other kinds time only the detector.
 
 Each analysis starts from its recorded state, so a difference does not spread to later ones. The files are
 pickles: replay only those that you have recorded.
@@ -15,12 +18,14 @@ import pickle
 import time
 from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
 from unittest import mock
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 from threadpoolctl import threadpool_limits
 
 from benchmarks.composed_plants.sweep import run_sweep
@@ -28,18 +33,23 @@ from benchmarks.composed_plants.truth import compose_plant
 from benchmarks.random_responses import create_sweep
 from benchmarks.varied_generator import generate_varied_scenario
 from vantra.coordinator.analysis import child
+from vantra.coordinator.analysis.detector_service import DetectorService
+from vantra.coordinator.analysis.hold_inputs import decode_inputs
 from vantra.detection.analysis import HoldContext, analyze_hold, compile_detector
 from vantra.detection.evidence import TEST_DTYPE, decode_evidence
+from vantra.experiment.demand import CHANNEL_DTYPE, NEIGHBOR_DTYPE, REQUEST_DTYPE, decode_payload
 from vantra.experiment.round_index import RoundIndex
 from vantra.fleet.topology import Topology
 from vantra.simulation import ideal_sweep
 from vantra.simulation.generator import GeneratorOptions, generate_scenario
+from vantra.simulation.virtual.runner import run_simulation
 
 ORDINARY_LOOP_COUNT = 100
 MAX_ROUND_COUNT = 60
 RELATIVE_TOLERANCE = 1e-4  # The stored estimates are float32.
 SWEEPS = {
     "ordinary": lambda x: run_ideal_sweep(generate_scenario(GeneratorOptions(ORDINARY_LOOP_COUNT, x)), x),
+    "jobs": lambda x: run_simulation(generate_scenario(GeneratorOptions(ORDINARY_LOOP_COUNT, x)), x),
     "varied": lambda x: run_ideal_sweep(generate_varied_scenario(x, None), x),
     "composed": lambda x: run_sweep(compose_plant(x, 10.0, 300.0)[0], x),
     "irregular": lambda x: create_sweep(x)[1].run_to_deadline(),
@@ -70,10 +80,15 @@ def record_sweep(directory, max_count, kind, seed):
         )
         return analyze_hold(state, observation, context)
 
-    with (
-        mock.patch.object(child, "analyze_hold", record_call),
-        mock.patch.object(ideal_sweep, "analyze_hold", record_call),
-    ):
+    def record_job(service, job, state, run_detector=DetectorService._run_detector):
+        calls.append(msgspec.msgpack.encode((state, job.inputs)))
+        return run_detector(service, job, state)
+
+    with ExitStack() as patches:
+        if kind == "jobs":
+            patches.enter_context(mock.patch.object(DetectorService, "_run_detector", record_job))
+        for module in () if kind == "jobs" else (child, ideal_sweep):
+            patches.enter_context(mock.patch.object(module, "analyze_hold", record_call))
         SWEEPS[kind](seed)
     sample = calls[:: math.ceil(len(calls) / max_count)]
     (directory / f"{kind}-{seed}.pickle").write_bytes(pickle.dumps(sample))
@@ -91,6 +106,30 @@ def load_calls(path):
     return calls
 
 
+def run_job(data):
+    """Return the result of the detector, which the job goes on to encode."""
+    state, inputs = msgspec.msgpack.decode(data, type=child.AnalysisArguments)
+    results = []
+
+    def run_detector(*arguments):
+        results.append(analyze_hold(*arguments))
+        return results[0]
+
+    msgspec.msgpack.encode(child.analyze_stored_hold(state, *decode_inputs(inputs), run_detector))
+    return results[0]
+
+
+def describe_demand(demand):
+    """Decode the tables, so that their numbers are compared within the tolerance."""
+    if not demand.payload:
+        return demand
+    payload = decode_payload(demand.payload)
+    dtypes = {"requests": REQUEST_DTYPE, "neighbors": NEIGHBOR_DTYPE, "channels": CHANNEL_DTYPE}
+    tables = {x: np.frombuffer(getattr(payload, x), dtype) for x, dtype in dtypes.items()}
+    columns = {x: [table[name].tolist() for name in table.dtype.names] for x, table in tables.items()}
+    return replace(demand, payload=replace(payload, **columns))
+
+
 def describe_analysis(analysis):
     """Return the outputs by name, as built-in types."""
     evidence, outputs = decode_evidence(analysis.state), defaultdict(list)
@@ -98,13 +137,19 @@ def describe_analysis(analysis):
         tests = np.frombuffer(channel.tests, TEST_DTYPE)
         for name in TEST_DTYPE.names:
             outputs[f"tests.{name}"].append(tests[name].tolist())
+        for neighbor in channel.neighbors.values():
+            neighbor.curves = {
+                x: replace(y, terms=y.get_terms().tolist()) for x, y in neighbor.curves.items()
+            }
         for name in ("neighbors", "noise", "own_lag", "sensor", "baseline"):
             outputs[name].append(getattr(channel, name))
         outputs["looks"].append([segment.looks for segment in channel.segments])
     for pair in evidence.pairs:
         for name, value in msgspec.structs.asdict(pair).items():
             outputs[f"pairs.{name}"].append(value)
-    outputs.update(demand=analysis.demand, verdicts=analysis.new_verdicts, voids=analysis.voids)
+    outputs.update(
+        demand=describe_demand(analysis.demand), verdicts=analysis.new_verdicts, voids=analysis.voids
+    )
     return msgspec.to_builtins(outputs, builtin_types=[bytes], enc_hook=lambda x: x.item())
 
 
@@ -125,11 +170,15 @@ def replay_sweep(save_directory, reference_directory, step, path):
     """Return the CPU seconds of each analysis, and the names of the outputs that differ, by its index."""
     compile_detector()
     seconds, outputs, differences = [], {}, {}
-    calls = list(enumerate(load_calls(path)))[::step]
-    gc.set_threshold(100_000)  # As in a node's analysis process.
-    for index, arguments in calls:
+    if path.name.startswith("jobs"):
+        calls = [partial(run_job, x) for x in pickle.loads(path.read_bytes())]
+    else:
+        calls = [partial(analyze_hold, *x) for x in load_calls(path)]
+    bytes(child.MMAP_THRESHOLD_BYTES)
+    gc.set_threshold(100_000)  # This and the previous line are as in a node's analysis process.
+    for index, call in list(enumerate(calls))[::step]:
         started_at = time.process_time()
-        analysis = analyze_hold(*arguments)
+        analysis = call()
         seconds.append(time.process_time() - started_at)
         outputs[index] = describe_analysis(analysis)
     if save_directory:

@@ -46,6 +46,7 @@ MAX_UNSETTLED_MULTIPLE = 2.0
 COUNTER_EFFECT_FACTOR = 5 / HORIZON_TRIALS / math.sqrt(2)
 HARMFUL_SIGNS = {"minimize": 1.0, "maximize": -1.0, None: 0.0}
 REFUTING_FAILURE_COUNT = 3  # Failed confirmations after which a suspect's looks are discarded.
+_OWN, _SLOWER, _DELAYED = map(int, LagRange)  # Operations on the flags themselves are far slower.
 
 
 class ChannelState:
@@ -147,10 +148,7 @@ class ChannelState:
         return not self.is_lag_known and bool(self.model.segments and is_measured.any())
 
     def _select_ranges(self, is_slower: bool) -> int:
-        return (
-            int(LagRange.SLOWER if is_slower else LagRange.OWN)
-            | int(LagRange.DELAYED) * self.policy.has_long_delays
-        )
+        return (_SLOWER if is_slower else _OWN) | _DELAYED * self.policy.has_long_delays
 
     @property
     def planned_ranges(self) -> int:
@@ -231,11 +229,11 @@ class ChannelState:
         seconds = self.own_lag.total_seconds
         if bound is None:  # A declared lag far above the own one describes another path.
             bound = declared * (declared > 3 * seconds)
-        factor = 2.0 if ranges & LagRange.SLOWER or not self.is_lagged else 1.0
+        factor = 2.0 if ranges & _SLOWER or not self.is_lagged else 1.0
         return max(bound, factor * seconds * (1 + own.error * own.is_verified))
 
     def build_lag_family(self) -> LagFamily:
-        bounds = self.compute_lag_bound(LagRange.OWN), self.compute_lag_bound(LagRange.SLOWER)
+        bounds = self.compute_lag_bound(_OWN), self.compute_lag_bound(_SLOWER)
         if self.policy.are_neighbors_slower:
             bounds = bounds[1], bounds[1]
         return build_lag_family(self.own_lag, *bounds, self.trial_seconds)
@@ -273,10 +271,9 @@ class ChannelState:
     ) -> Design | None:
         """The pulses of `hidden_look` do not affect the weights of the readings."""
         indexes, is_found = self.find_tests(np.frombuffer(segment.looks, LOOK_DTYPE))
-        is_visible = is_found & (self.tests["score"][indexes] > VISIBLE_SCORE)
-        effects = (self.tests["effect"][indexes] * is_visible).astype(float)
-        is_variance = self.tests["is_variance"][indexes]
-        moments = np.array([effects * ~is_variance, effects * is_variance])
+        moments, is_variance = np.zeros((2, len(indexes))), self.tests["is_variance"][indexes]
+        for look in (is_found & (self.tests["score"][indexes] > VISIBLE_SCORE)).nonzero()[0].tolist():
+            moments[int(is_variance[look]), look] = self.tests["effect"][indexes[look]]
         if any(x.spreads or x.means for x in model.neighbors.values()):
             for look, (sender, probe, _) in enumerate(np.frombuffer(segment.looks, LOOK_DTYPE).tolist()):
                 if other := self.get_other_moment(sender, probe, bool(is_variance[look])):

@@ -13,12 +13,31 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from vantra.detection.channel import VISIBLE_SCORE
-from vantra.detection.evidence import TEST_DTYPE, ChannelModel, decode_evidence, store_evidence
+from vantra.detection.evidence import (
+    TEST_DTYPE,
+    ChannelModel,
+    Evidence,
+    PairEvidence,
+    decode_evidence,
+    store_evidence,
+)
 from vantra.protocol.verdicts import ReceiverState
 
 # Any positive `first_deflection` below every real one gives all later looks the largest margin.
 SPENT_DEFLECTION = 2.0**-10
 
+
+class _DurablePair(PairEvidence):
+    """The washouts are most of a pair's evidence. They are kept, so they need not be decoded."""
+
+    washouts: msgspec.Raw = msgspec.Raw(msgspec.msgpack.encode({}))  # type: ignore[assignment]
+
+
+class _PartlyDecodedEvidence(Evidence):
+    pairs: list[_DurablePair] = msgspec.field(default_factory=list)  # type: ignore[assignment]
+
+
+_decode_partly = msgspec.msgpack.Decoder(_PartlyDecodedEvidence).decode
 _decode_channels = msgspec.msgpack.Decoder(list[ChannelModel]).decode
 
 
@@ -49,7 +68,7 @@ def _strip_channel(model: ChannelModel, is_decided: NDArray[np.bool_]) -> Channe
 
 
 def extract_durable_evidence(state: ReceiverState) -> DurableEvidence:
-    evidence = decode_evidence(replace(state, hold_evidence=()))
+    evidence = _decode_partly(state.evidence) if state.evidence else _PartlyDecodedEvidence()
     undecided = {*state.open_senders, *state.undecided}
     is_decided = np.array([pair.sender not in undecided for pair in evidence.pairs], bool)
     channels = [_strip_channel(model, is_decided) for model in evidence.channels]

@@ -7,12 +7,16 @@ from vantra.detection.model.coincidences import mark_jumps
 from vantra.detection.model.competition import mark_near_candidates
 from vantra.detection.model.curve_search import fit_curves
 from vantra.detection.model.design import SignalModel, build_design
-from vantra.detection.model.events import Events, estimate_background
+from vantra.detection.model.events import Events, estimate_background, mark_pulses
+from vantra.detection.model.hold_residuals import find_median_range, measure_changes
+from vantra.detection.model.imitation import compute_local_noise
+from vantra.detection.model.kalman import score_noise
 from vantra.detection.model.noise import INITIAL_SPECTRUM
 from vantra.detection.model.pooling import LookEquations
-from vantra.detection.model.probe_shape import compute_shape_responses
 from vantra.detection.model.raw_scale import mark_undisturbed_changes
 from vantra.detection.model.regression import SegmentFit
+from vantra.detection.model.release_steps import build_falls
+from vantra.detection.model.shape_search import MeanModel
 from vantra.detection.model.spread import measure_spreads
 from vantra.detection.model.stacking import StackedReadings
 from vantra.detection.model.survey import survey_logs
@@ -34,9 +38,16 @@ def compile_detector() -> None:
         readings = StackedReadings([fit])
         fit_curves(readings, {}, {log.key: survey_logs(readings, {log.key: model.own_lag})[log.key][1]})
         measure_spreads(fit, 1.0)
+        score_noise(fit.trials, fit.residuals, model.spectrum[None], fit.extras, np.ones(1))
         is_jump = mark_jumps(design.times, fit.residuals, design.added_variances, 1.0, 1.0)
         estimate_background([Events(segment, design.times, is_jump)], 0, model.own_lag, 1.0)
         mark_near_candidates(design.own_lag_responses, is_jump)
-        compute_shape_responses(design.times, design.pulses[:, 1:3], np.zeros(4))
+        mean_model = MeanModel([fit], 0, 0, has_disturbances=True)
+        mean_model.sample_effects(np.zeros(4))
+        mean_model.compute_linear_cost(np.zeros(4), 1.0)
+        compute_local_noise(fit, 0, model.own_lag)
+        mark_pulses(design.times, design.pulses[:, 1:3])
+        fit.score_series(build_falls(design.times, design.times, 1.0))
+        find_median_range(measure_changes(design.values, 1.0)[0])
         equations = LookEquations([fit], [0], np.zeros((1, 1, 1, 2)), 1)
         equations.estimate_effects(equations.sum_equations(np.ones((1, 1))), np.ones((1, 1, 1)))

@@ -4,6 +4,8 @@ The record has the durable part of the evidence and the root of the bundle. `ver
 """
 
 import zlib
+from collections.abc import Sequence
+from contextlib import suppress
 
 import msgspec
 from msgspec.structs import asdict, replace
@@ -45,12 +47,28 @@ def get_root_key(receiver_id: str) -> str:
     return ROOT_PREFIX + receiver_id
 
 
+def _compress_items(items: Sequence[bytes], old: Bundle | None) -> list[bytes]:
+    """Reuse the items of `old` that are unchanged, as most holds are.
+
+    A zlib stream ends with the Adler-32 checksum of its data, which finds the only likely candidate.
+    """
+    candidates = {x[-4:]: x for x in old.items.values()} if old else {}
+
+    def compress_item(item: bytes) -> bytes:
+        with suppress(KeyError, zlib.error):  # An older format has uncompressed items.
+            if zlib.decompress(candidate := candidates[zlib.adler32(item).to_bytes(4)]) == item:
+                return candidate
+        return zlib.compress(item, zlib.Z_BEST_SPEED)
+
+    return list(map(compress_item, items))
+
+
 def encode_state(state: ReceiverState, old: EncodedState = ABSENT_STATE) -> EncodedState:
     """Encode `state` as the replacement of `old`."""
     fields, bundle = asdict(state), None
     parts = encode_parts(state, old.verdict_parts)
     if state.evidence:
-        items = [zlib.compress(x, zlib.Z_BEST_SPEED) for x in (state.evidence, *state.hold_evidence)]
+        items = _compress_items((state.evidence, *state.hold_evidence), old.bundle)
         bundle = build_bundle(get_root_key(state.receiver), items)
         budgets, channels = extract_durable_evidence(state)
         fields.update(

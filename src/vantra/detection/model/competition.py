@@ -119,9 +119,9 @@ def _select_responses(fit: SegmentFit) -> tuple[Design, list[tuple[int, Lag]]]:
     indexes = is_near.nonzero()[0]
     if not len(indexes):
         return design, []
-    candidates = candidates[:, indexes]
+    candidates = candidates.take(indexes, axis=1)
     rows = kalman.build_filter(fit.trials, model.spectrum, extras)
-    columns = kalman.whiten_series(rows, np.column_stack([design.columns, candidates]))
+    columns = kalman.whiten_series(rows, np.concatenate([design.columns, candidates], axis=1))
     values = kalman.whiten_series(rows, design.values[:, None].copy())[:, 0].copy()
     precisions = np.zeros(columns.shape[1])
     precisions[: len(design.deviations)] = (design.deviations > 0) / (design.deviations**2 + 1e-12)
@@ -165,7 +165,7 @@ def _refit_weak_shifts(fit: SegmentFit) -> SegmentFit:
     variances = fit.extras[kalman.SHIFTS, indexes]
     steps = 1.0 * (np.arange(len(fit.trials))[:, None] >= indexes)
     # The filter includes each shift's own variance, so this is score**2 / (1 + score**2).
-    fractions = variances * np.multiply(*fit.project_series(steps)).sum(axis=0)[:-1]
+    fractions = variances * fit.score_series(steps)[1]
     if not (is_weak := fractions < MIN_SHIFT_SCORE**2 * (1 - fractions)).any():
         return fit
     design, lag = fit.design, fit.model.own_lag

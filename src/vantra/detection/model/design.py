@@ -1,7 +1,9 @@
 """The regression model of one segment: every term that can explain its readings, with its prior."""
 
 import math
+from collections import defaultdict
 from collections.abc import Iterable, Mapping
+from operator import itemgetter
 from typing import NamedTuple
 
 import numpy as np
@@ -103,8 +105,8 @@ class _Terms:
 
     def __init__(self) -> None:
         self.pulses: list[float] = []  # Flat rows for `compute_responses`.
-        # Flat rows of time constant, delay, prior deviation, owner, source, and a column to subtract.
-        self.rows: list[float] = []
+        self.rows: list[float] = []  # Flat rows of time constant, delay, prior deviation, owner and source.
+        self.differences: list[tuple[int, int]] = []  # A column, and the one to subtract from it.
         self.count = 0
         self.curve_errors: list[int] = []
 
@@ -115,16 +117,15 @@ class _Terms:
         deviation: float,
         owner: int = NO_INDEX,
         source: int = NO_INDEX,
-        subtracted: int = NO_INDEX,
     ) -> None:
         for start, end in edges:
             self.pulses += self.count, start, end, 1.0
-        self.rows += lag.time_constant, lag.delay, deviation, owner, source, subtracted
+        self.rows += lag.time_constant, lag.delay, deviation, owner, source
         self.count += 1
 
     def copy_term(self, index: int) -> None:
         """Add an empty column with the prior, the owner and the source of the term at `index`."""
-        self.rows += self.rows[6 * index : 6 * index + 6]
+        self.rows += self.rows[5 * index : 5 * index + 5]
         self.count += 1
 
 
@@ -135,9 +136,6 @@ def _add_look_terms(
 
     Returns the column that has each look's response with the own lag.
     """
-    edges: list[list[tuple[float, float]]] = [[] for _ in deviations]
-    for look, start, end in pulses.tolist():
-        edges[look].append((start, end))
     known, own_lag_columns = [], list(range(len(looks)))
     for index, (sender, probe, is_valid) in enumerate(looks.tolist()):
         lag, owner, neighbor = model.own_lag, sender if is_valid else NO_INDEX, model.neighbors.get(sender)
@@ -145,7 +143,11 @@ def _add_look_terms(
             owner = NO_INDEX
         elif neighbor:
             known.append((index, lag := model.get_lag(sender), owner, neighbor.sizing_seconds))
-        terms.add_term(edges[index], lag, deviations[index], owner, index)
+        terms.rows += lag.time_constant, lag.delay, deviations[index], owner, index
+    edges, terms.count = defaultdict(list), len(looks)
+    for look, start, end in sorted(pulses.tolist(), key=itemgetter(0)):
+        terms.pulses += look, start, end, 1.0
+        edges[look].append((start, end))
     for index, lag, owner, slow_seconds in known:
         if lag != model.own_lag:
             own_lag_columns[index] = terms.count
@@ -158,7 +160,8 @@ def _add_look_terms(
                 Lag(lag.time_constant + step, lag.delay),
                 Lag(lag.time_constant, lag.delay + step / 2),
             ):
-                terms.add_term(edges[index], other, deviations[index] / 2, owner, index, index)
+                terms.differences.append((terms.count, index))
+                terms.add_term(edges[index], other, deviations[index] / 2, owner, index)
     return own_lag_columns
 
 
@@ -213,7 +216,8 @@ def _add_explorer_terms(
 ) -> FloatArray:
     """Add each noisy explorer's mean effect and settling, and return `Design.explorer_variances`."""
     variances = (UNSEEN_SIZE_FRACTION * model.min_effect / scale) ** 2 * ~explorers["is_unavailable"]
-    for index, (sender, start, end, has_log, is_unavailable) in enumerate(explorers.tolist()):
+    rows = explorers.tolist() if model.neighbors else ()
+    for index, (sender, start, end, has_log, is_unavailable) in enumerate(rows):
         neighbor = model.neighbors.get(sender)
         if neighbor is None or not (size := neighbor.largest_size / scale):
             continue
@@ -281,7 +285,7 @@ def _select_settled_readings(segment: Segment, model: SignalModel) -> tuple[Floa
 
 def _build_drift_columns(
     segment: Segment, model: SignalModel, times: FloatArray, values: FloatArray
-) -> tuple[FloatArray, FloatArray, FloatArray]:
+) -> tuple[FloatArray, list[float], FloatArray]:
     """Return a ramp and the own loop's transients, their prior deviations, and `Design.added_variances`."""
     trials, half = (times - times[-1]) / model.trial_seconds, len(times) // 2
     slope = compute_median((values[-half:] - values[:half]) / (trials[-half:] - trials[:half]))
@@ -302,12 +306,13 @@ def _build_drift_columns(
             columns += [decay, elapsed * decay]
             deviations += [FREE_DEVIATION, 2 * error]
             variances += (error / 3 * decay) ** 2  # A plant is not exactly of first order.
-    return np.array(columns).T, np.array(deviations), variances
+    return np.array(columns).T, deviations, variances
 
 
 def compute_median(values: FloatArray) -> float:
     """Return the upper median, which is one of `values`."""
-    return float(np.sort(values)[len(values) // 2])
+    (ordered := values.copy()).sort()
+    return float(ordered[len(values) // 2])
 
 
 def _list_covariates(
@@ -348,16 +353,16 @@ def build_design(
         curve.compute_response(times, *log.get_trials())[:, None] / scale
         for log, curve in zip(covariates, curves, strict=True)
     ]
-    subtracted = sum(parts, np.zeros((len(times), 1)))[:, 0]
-    values = values / scale - subtracted
-    # The transients' errors are sized by their distance from the level.
-    level = compute_median(values) if curves else 0.0
-    values, subtracted = values - level, subtracted + level
+    values, subtracted, level = values / scale, np.zeros(len(times)), 0.0
+    if parts:
+        subtracted = np.concatenate(parts, axis=1).sum(axis=1)
+        # The transients' errors are sized by their distance from the level.
+        level = compute_median(values - subtracted)
+        values, subtracted = values - subtracted - level, subtracted + level
     looks, stored = np.frombuffer(segment.looks, LOOK_DTYPE), np.frombuffer(segment.pulses, PULSE_DTYPE)
     terms, explorers = _Terms(), np.frombuffer(segment.explorers, EXPLORER_DTYPE)
-    own_lag_columns = _add_look_terms(
-        terms, model, looks, stored, (2 / scale * np.abs(look_effects)).tolist()
-    )
+    look_deviations = 2 / scale * np.abs(look_effects)
+    own_lag_columns = _add_look_terms(terms, model, looks, stored, look_deviations.tolist())
     shape_columns = slice(terms.count, terms.count + len(looks))
     for index in range(len(looks)) if model.own_shape else ():  # A response may have either shape.
         terms.copy_term(index)
@@ -365,11 +370,11 @@ def build_design(
     for neighbor in model.neighbors.values():
         if neighbor.size and neighbor.lag:  # Its exploration before the hold settles at its own rate.
             terms.add_term([(-np.inf, 0.0)], neighbor.lag, neighbor.size / scale / 2)
-    shaped = _add_shape_terms(terms, model, segment, times, 2 / scale * np.abs(look_effects), hidden_look)
-    rows, pulses = np.array(terms.rows, float).reshape(-1, 6), np.array(terms.pulses, float).reshape(-1, 4)
+    shaped = _add_shape_terms(terms, model, segment, times, look_deviations, hidden_look)
+    rows, pulses = np.array(terms.rows, float).reshape(-1, 5), np.array(terms.pulses, float).reshape(-1, 4)
     columns = compute_responses(times, pulses, rows[None, :, :2].copy())
-    if len(derivatives := (rows[:, 5] != NO_INDEX).nonzero()[0]):
-        columns[:, derivatives] -= columns[:, rows[derivatives, 5].astype(int)]
+    for index, other in terms.differences:
+        columns[:, index] -= columns[:, other]
     if model.own_shape:
         is_shaped = model.mark_own_lags(rows[:, :2]) & (np.arange(len(rows)) >= shape_columns.start)
         is_shaped[shape_columns] = True
@@ -378,20 +383,21 @@ def build_design(
         columns[:, index] = column
     drifts, drift_deviations, added_variances = _build_drift_columns(segment, model, times, values)
     own_lag_responses = columns.take(own_lag_columns, axis=1)
-    if look_spreads.any():
+    if np.count_nonzero(look_spreads):
         added_variances += own_lag_responses**2 @ (look_spreads / scale) ** 2
-    added_variances += _compute_delayed_variances(model, times, explorers, covariates, scale)
-    deviations = [rows[:, 2], drift_deviations, np.array([_compute_curve_error(x) for x in curves])]
+    if model.neighbors:
+        added_variances += _compute_delayed_variances(model, times, explorers, covariates, scale)
+    deviations = terms.rows[2::5] + drift_deviations + [_compute_curve_error(x) for x in curves]
     if model.lines:
         waves = np.zeros((len(times), LINE_COUNT), complex)
         waves[:, : len(model.lines)] = np.exp(2j * np.pi * np.outer(segment.start + times, model.lines))
         parts.append(waves.view(float))
-        deviations.append(np.full(2 * LINE_COUNT, LINE_DEVIATION))
+        deviations += [LINE_DEVIATION] * 2 * LINE_COUNT
     columns, first = np.concatenate([columns, drifts, *parts], axis=1), len(rows) + len(drift_deviations)
     is_curve_error = np.zeros(columns.shape[1], bool)
-    is_curve_error[[*terms.curve_errors, *range(first, first + len(curves))]] = True
-    indexes = np.full((2, columns.shape[1]), NO_INDEX)
-    indexes[:, : len(rows)] = rows[:, 3:5].T
+    if terms.curve_errors or curves:
+        is_curve_error[[*terms.curve_errors, *range(first, first + len(curves))]] = True
+    padding: list[float] = [NO_INDEX] * (len(deviations) - len(rows))
     return Design(
         scale,
         times,
@@ -404,9 +410,9 @@ def build_design(
         explorers,
         columns,
         own_lag_responses,
-        np.concatenate(deviations),
-        indexes[0],
-        indexes[1],
+        np.array(deviations, float),
+        np.array(terms.rows[3::5] + padding, np.int64),
+        np.array(terms.rows[4::5] + padding, np.int64),
         covariates,
         is_curve_error,
         added_variances,

@@ -74,14 +74,24 @@ def list_edges(segment: Segment, sender: int, probe: int | None = None) -> Float
     return np.array(sorted(edges)) if edges else np.empty((0, 2))
 
 
+@compile_kernel
+def _mark_intervals(times: FloatArray, edges: FloatArray) -> NDArray[np.bool_]:
+    is_pushed = np.zeros(len(times), np.bool_)
+    for pulse in range(len(edges)):
+        for index, time in enumerate(times):
+            is_pushed[index] |= edges[pulse, 0] < time <= edges[pulse, 1]
+    return is_pushed
+
+
 def mark_pulses(times: FloatArray, edges: FloatArray) -> NDArray[np.bool_]:
-    return np.asarray(((times[:, None] > edges[:, 0]) & (times[:, None] <= edges[:, 1])).any(axis=1))
+    return _mark_intervals(np.ascontiguousarray(times, float), np.ascontiguousarray(edges, float))
 
 
 def mark_exploration(segment: Segment, times: FloatArray, sender: int) -> NDArray[np.bool_]:
-    explorers = np.frombuffer(segment.explorers, EXPLORER_DTYPE)
-    holds = explorers[explorers["sender"] == sender]
-    return np.asarray(((times[:, None] <= holds["start"]) | (times[:, None] > holds["end"])).any(axis=1))
+    for other, start, end, _, _ in np.frombuffer(segment.explorers, EXPLORER_DTYPE).tolist():
+        if other == sender:
+            return np.asarray((times <= start) | (times > end))
+    return np.zeros(len(times), bool)
 
 
 @compile_kernel

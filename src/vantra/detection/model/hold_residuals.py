@@ -4,15 +4,13 @@ import math
 from collections.abc import Sequence
 
 import numpy as np
-from numpy.typing import NDArray
 from scipy.special import bdtrc
 
-from vantra.detection.arrays import compute_midpoint
 from vantra.detection.channel import ChannelState
 from vantra.detection.evidence import Segment
 from vantra.detection.model import kalman
 from vantra.detection.model.coincidences import EVENT_SCORE, compute_min_event
-from vantra.detection.model.events import mark_pulses
+from vantra.detection.model.events import list_edges
 from vantra.detection.model.isolated_values import mark_isolated_readings
 from vantra.detection.model.raw_scale import (
     compute_min_scale,
@@ -20,6 +18,7 @@ from vantra.detection.model.raw_scale import (
 from vantra.detection.model.regression import SegmentFit
 from vantra.detection.model.release_steps import ReleaseSteps
 from vantra.detection.model.responses import MAX_EXCESS_DELAY_TRIALS
+from vantra.experiment.compilation import compile_kernel
 from vantra.experiment.lag import FloatArray
 
 SETTLED_COUNT = 10  # Readings at the end of a washout, after the latest release.
@@ -38,10 +37,34 @@ STEP_SIDE_COUNT = 2  # Readings on each side of a step, so that a spike is none.
 RISE_COUNT = MAX_EXCESS_DELAY_TRIALS + MIN_RETURN_COUNT  # Readings in which they are awaited.
 
 
-def _compute_medians(values: FloatArray) -> FloatArray:
+@compile_kernel
+def find_median_range(values: FloatArray) -> tuple[float, float]:
+    """Return the lowest and the highest moving median of `MEDIAN_LENGTH` values."""
     length = min(MEDIAN_LENGTH, len(values))
-    windows = np.sort(values[np.arange(len(values) - length + 1)[:, None] + np.arange(length)])
-    return np.asarray((windows[:, length // 2] + windows[:, (length - 1) // 2]) / 2)
+    window, low, high = np.empty(length), np.inf, -np.inf
+    for first in range(len(values) - length + 1):
+        for count in range(length):  # An insertion sort.
+            index = count
+            while index and window[index - 1] > values[first + count]:
+                window[index], index = window[index - 1], index - 1
+            window[index] = values[first + count]
+        median = (window[length // 2] + window[(length - 1) // 2]) / 2
+        low, high = min(low, median), max(high, median)
+    return low, high
+
+
+@compile_kernel
+def measure_changes(values: FloatArray, min_scale: float) -> tuple[FloatArray, FloatArray]:
+    """Return the size of each change, and the noise of the changes before it and after the last one."""
+    changes, scales = np.empty(len(values) - 1), np.full(len(values), np.inf)
+    for index in range(len(changes)):
+        changes[index] = abs(values[index + 1] - values[index])
+    for index in range(SETTLED_COUNT, len(values)):
+        total = 0.0
+        for change in changes[index - SETTLED_COUNT : index]:
+            total += change**2
+        scales[index] = max(np.sqrt(total / SETTLED_COUNT / 2), min_scale)
+    return changes, scales
 
 
 def _estimate_drift(segments: Sequence[Segment]) -> float:
@@ -61,48 +84,49 @@ class HoldResiduals:
         design, segment, min_event = fit.design, fit.segment, compute_min_event(channel)
         self._channel, self.fit = channel, fit
         self._rise_seconds = channel.own_lag.total_seconds + RISE_COUNT * channel.period_seconds
-        self.shift_times = design.times[fit.extras[kalman.SHIFTS] * design.scale**2 > min_event**2]
+        shifts = [
+            (float(design.times[x]), fit.extras[kalman.SHIFTS, x] * design.scale**2)
+            for x in fit.extras[kalman.SHIFTS].nonzero()[0].tolist()
+        ]
+        self.shift_times = [time for time, variance in shifts if variance > min_event**2]
         ramp = design.columns[:, design.ramp_index] * fit.coefficients[design.ramp_index]
         self._levels = segment.baseline + design.scale * (design.level + fit.residuals + ramp)
-        self.steps = ReleaseSteps(channel, fit)
-        slopes = 0.0, _estimate_drift(channel.model.segments[-2:])
-        ranges = (np.ptp(_compute_medians(self._levels - x * design.times)) for x in slopes)
-        has_large_shift = (
-            fit.extras[kalman.SHIFTS].max() * design.scale**2 > (MAX_SHIFT_SIZE * min_event) ** 2
+        self.steps, self._levels_by_time = ReleaseSteps(channel, fit), dict[float, float]()
+        self._has_level_changed = any(x > (MAX_SHIFT_SIZE * min_event) ** 2 for _, x in shifts) or (
+            self._is_range_wide(0.0) and self._is_range_wide(_estimate_drift(channel.model.segments[-2:]))
         )
-        self._has_level_changed = has_large_shift or all(x > MAX_LEVEL_RANGE * min_event for x in ranges)
-        times = np.append(design.times, np.frombuffer(segment.code_times, "<f4"))
-        values = np.append(
-            fit.residuals * design.scale, np.frombuffer(segment.code_values) - segment.baseline
-        )
-        self._values = values[times.argsort()]
-        self._times, self._changes = np.sort(times)[1:], np.abs(np.diff(self._values))
-        is_isolated = np.ones(len(times), bool)
-        is_isolated[: len(design.times)] = mark_isolated_readings(channel, segment, design.times)
-        self._is_isolated = is_isolated[times.argsort()][1:]
-        self._has_isolated_values = bool(self._is_isolated.any())
+        times, self._values = design.times, fit.residuals * design.scale
+        is_isolated = mark_isolated_readings(channel, segment, times)
+        if segment.code_times:
+            code_times, codes = segment.get_codes()
+            order = (times := np.append(times, code_times)).argsort()
+            times, self._values = times[order], np.append(self._values, codes - segment.baseline)[order]
+            is_isolated = np.append(is_isolated, np.ones(len(codes), bool))[order]
+        self._times, self._is_isolated = times[1:], is_isolated[1:]
+        self._has_isolated_values = bool(np.count_nonzero(self._is_isolated))
         self._min_step = max(EVENT_SCORE * math.sqrt(2) * channel.quiet_scale, min_event)
-        self._max_median_change = _compute_medians(self._changes).max()
-        # By change: the noise of the changes before it. That after the last change follows.
-        sums = np.convolve(self._changes**2, np.ones(SETTLED_COUNT))[: len(self._changes)]
-        self._scales = np.append(0.0, np.sqrt(sums / SETTLED_COUNT / 2)).clip(min=compute_min_scale(channel))
-        self._scales[:SETTLED_COUNT] = math.inf
-        is_abrupt = self._changes > EVENT_SCORE * math.sqrt(2) * self._scales[:-1]
-        self.onset_times = np.array(
-            [
-                x
-                for x in self._times[is_abrupt].tolist()
-                if self.has_noise_returned(x - channel.period_seconds / 2)
-            ]
-        )
+        self._changes, self._scales = measure_changes(self._values, compute_min_scale(channel))
+        self._max_median_change = find_median_range(self._changes)[1]
+        abrupt_times = self._times[self._changes > EVENT_SCORE * math.sqrt(2) * self._scales[:-1]].tolist()
+        self.onset_times = [
+            x for x in abrupt_times if self.has_noise_returned(x - channel.period_seconds / 2)
+        ]
+
+    def _is_range_wide(self, slope: float) -> bool:
+        """Return whether the level moves far, apart from a drift of `slope` per second."""
+        low, high = find_median_range(self._levels - slope * self.fit.design.times)
+        return high - low > MAX_LEVEL_RANGE * compute_min_event(self._channel)
 
     def get_scale(self, end: float) -> float:
         """Return the noise of the last readings before `end`; infinite if they are too few."""
-        return float(self._scales[self._times.searchsorted(end)])
+        return self._scales.item(self._times.searchsorted(end))
 
     def compute_level(self, time: float) -> float:
         """Return the level of the readings nearest to `time`, without the fitted responses."""
-        return compute_midpoint(self._levels[np.abs(self.fit.design.times - time).argsort()[:MEDIAN_LENGTH]])
+        if time not in self._levels_by_time:
+            indexes = np.abs(self.fit.design.times - time).argsort()[:MEDIAN_LENGTH]
+            self._levels_by_time[time] = find_median_range(self._levels[indexes])[0]
+        return self._levels_by_time[time]
 
     def is_steady(self, scale: float) -> bool:
         """Return whether no large step shows, and no noise of this or another hold far exceeds `scale`."""
@@ -111,16 +135,15 @@ class HoldResiduals:
         scale = max(scale, min(self._channel.quiet_scale, MAX_CHANCE_RATIO * scale))
         return not (self._has_level_changed or is_calm or self._max_median_change > EVENT_SCORE * scale)
 
-    def mark_rises(self, times: FloatArray, starts: FloatArray) -> NDArray[np.bool_]:
-        """Mark the `times` at which a response to one of the pulses at `starts` may begin."""
-        if not len(times):
-            return np.zeros(0, bool)
-        return mark_pulses(times, starts[:, None] + (0.0, self._rise_seconds))
+    def count_other_events(self, times: Sequence[float], sender: int) -> int:
+        """Count the `times` at which no response to one of the pulses of `sender` may begin."""
+        starts = list_edges(self.fit.segment, sender)[:, 0].tolist() if times else []
+        return sum(not any(x < time <= x + self._rise_seconds for x in starts) for time in times)
 
     def has_shift(self, start: float, end: float) -> bool:
         """Return whether the level shifts from `start` to the rise of a pulse at `end`."""
         first = start - STEP_SIDE_COUNT * self._channel.period_seconds  # Noise can misplace a small shift.
-        return any(first < x <= end + self._rise_seconds for x in self.shift_times.tolist())
+        return any(first < x <= end + self._rise_seconds for x in self.shift_times)
 
     def has_more_values(self, washout: tuple[float, float], is_at_pulse: bool) -> bool:
         """Return whether isolated values, such as timeouts, are rarer in the second half of `washout`.
@@ -130,7 +153,8 @@ class HoldResiduals:
         if not self._has_isolated_values:
             return False
         is_settled = (self._times > sum(washout) / 2) & (self._times < washout[1])
-        is_compared = self.mark_rises(self._times, np.array(washout[1:])) if is_at_pulse else ~is_settled
+        is_rise = (self._times > washout[1]) & (self._times <= washout[1] + self._rise_seconds)
+        is_compared = is_rise if is_at_pulse else ~is_settled
         settled, compared = self._is_isolated[is_settled], self._is_isolated[is_compared]
         if not compared.any():
             return False

@@ -10,10 +10,12 @@ from vantra.detection.channel import ChannelState
 from vantra.detection.evidence import Neighbor
 from vantra.detection.model import kalman
 from vantra.detection.model.competition import MAX_SPIKE_READINGS
+from vantra.detection.model.events import mark_exploration
 from vantra.detection.model.look_assessment import ACTIVE_FRACTION
 from vantra.detection.model.regression import MIN_DISTURBANCE_RATE, MIN_RESPONSE_RATE, SegmentFit
 from vantra.detection.model.responses import MAX_EXCESS_DELAY_TRIALS
-from vantra.experiment.lag import Lag
+from vantra.experiment.compilation import compile_kernel
+from vantra.experiment.lag import FloatArray, Lag
 
 # The weight of `MIN_DISTURBANCE_RATE` as the prior rate of large disturbances, in readings.
 PRIOR_READING_COUNT = 100
@@ -47,9 +49,18 @@ def _mark_pulse_readings(
     fit: SegmentFit, is_selected: NDArray[np.bool_], delay: float, padding: float
 ) -> NDArray[np.bool_]:
     """Mark the readings during the selected looks' pulses, shifted by `delay` and widened by `padding`."""
-    pulses = fit.design.pulses[is_selected[fit.design.pulses[:, 0].astype(int)]]
-    times = fit.design.times[:, None] - delay
-    return np.asarray(((times > pulses[:, 1] - padding) & (times < pulses[:, 2] + padding)).any(axis=1))
+    return mark_looks(fit.design.times, fit.design.pulses, is_selected, float(delay), float(padding))
+
+
+@compile_kernel
+def mark_looks(
+    times: FloatArray, pulses: FloatArray, is_selected: NDArray[np.bool_], delay: float, padding: float
+) -> NDArray[np.bool_]:
+    is_marked = np.zeros(len(times), np.bool_)
+    for look, start, end, _ in pulses:
+        for index in range(len(times) if is_selected[int(look)] else 0):
+            is_marked[index] |= start - padding < times[index] - delay < end + padding
+    return is_marked
 
 
 def compute_local_noise(fit: SegmentFit, look: int, lag: Lag) -> float:
@@ -78,15 +89,15 @@ def _compute_edge_rate(
     for fit in fits:
         senders = fit.design.looks["sender"]
         is_quiet = ~_mark_pulse_readings(fit, senders == sender, delay, channel.trial_seconds)
-        is_quiet &= ~fit.is_exploring[:, fit.design.explorers["sender"] == sender].any(axis=1)
-        reading_count += int(is_quiet.sum())
-        is_large = mark_disturbances(fit, size / 2, includes_spikes)
-        count += float(np.maximum(is_large, EDGE_SHARE * mark_disturbances(fit, 0.0, True)) @ is_quiet)
+        is_quiet &= ~mark_exploration(fit.segment, fit.design.times, sender)
+        reading_count += int(np.count_nonzero(is_quiet))
+        if fit.disturbance_count:
+            is_large = mark_disturbances(fit, size / 2, includes_spikes)
+            count += float(np.maximum(is_large, EDGE_SHARE * mark_disturbances(fit, 0.0, True)) @ is_quiet)
         # A disturbance that coincides with a pulse is fitted as its response.
-        others = senders[
-            (np.abs(fit.coefficients[: len(senders)]) * fit.design.scale > size / 2) & (senders != sender)
-        ]
-        count += 2 * sum(not is_replicated(channel, other) for other in others.tolist())
+        for other, coefficient in zip(senders.tolist(), fit.coefficients.tolist(), strict=False):
+            if abs(coefficient) * fit.design.scale > size / 2 and other != sender:
+                count += 2 * (not is_replicated(channel, other))
     return count / reading_count
 
 

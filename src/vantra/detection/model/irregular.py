@@ -13,6 +13,7 @@ import numpy as np
 from msgspec.structs import replace
 from scipy.special import bdtrc, softmax
 
+from vantra.detection.arrays import compute_midpoint
 from vantra.detection.channel import CERTAIN_SCORE, VISIBLE_SCORE, ChannelState
 from vantra.detection.evidence import Estimate, Neighbor
 from vantra.detection.model import events
@@ -119,16 +120,18 @@ class ProbeAnalysis:
     def spread(self) -> tuple[float, Estimate | None]:
         """The score of the abrupt changes between pushed readings, and the spread that they show."""
         channel, (sender, _) = self.channel, self.key
+        marks = [mark_abrupt_changes(channel, x, allows_spreads=False)[1:] for x in self.fits]
+        if not (channel.model.sensor.isolated_values or any(map(np.count_nonzero, marks))):
+            return 0.0, None
         background = events.estimate_background(self.history, sender, channel.own_lag, channel.period_seconds)
         score, parts, references = 0.0, [], []
-        for fit in self.fits:
+        for fit, is_event in zip(self.fits, marks, strict=True):
             design, changes = fit.design, np.diff(fit.residuals) * fit.design.scale
             response = self.compute_response(fit, self.start)
             is_inside = (response > response.max() / 2) & ~design.mark_other_spreads(response)
             is_inside &= design.times > self._compute_spread_release(fit)
             is_inside = is_inside[1:] & is_inside[:-1]
             steps = np.abs(np.diff(design.values - fit.residuals)) * design.scale
-            is_event = mark_abrupt_changes(channel, fit, allows_spreads=False)[1:]
             is_event &= np.abs(changes) > MAX_MISFIT_FRACTION * steps
             score += background.score_blocks(is_event[is_inside])
             parts.append(np.array([changes, response[1:] ** 2 + response[:-1] ** 2, is_event])[:, is_inside])
@@ -213,7 +216,8 @@ class ProbeAnalysis:
         self.fits = self.refit_segments(ProbeShape.from_row(shape), float(amplitudes.effects[0]))
         model = MeanModel(self.fits, *self.key, has_disturbances=True)
         shape = ShapeSearch(model.compute_costs, trial_seconds).refine_shape(shape, is_symmetric)[0]
-        return ProbeShape.from_row(shape, float(model.fit_amplitudes(shape).initial_fractions[0])), gain
+        fraction = compute_midpoint(model.fit_amplitudes(shape).initial_fractions[:, 0])
+        return ProbeShape.from_row(shape, fraction), gain
 
     def search_spread_shape(self, spread: float) -> ProbeShape | None:
         model = SpreadModel(self.fits, *self.key, spread, self.channel.quiet_scale)

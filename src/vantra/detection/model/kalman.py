@@ -83,22 +83,29 @@ def build_filter(trials: FloatArray, spectrum: FloatArray, extras: FloatArray) -
 def whiten_series(rows: FloatArray, series: FloatArray) -> FloatArray:
     """Return the standardized innovations of each column of `series` under the filter `rows`."""
     count = series.shape[1]
-    result = np.empty((len(series), count))
-    level, correlated, exposure = np.zeros(count), np.zeros(count), np.zeros(count)
-    peak, hidden = np.zeros(count), np.zeros(count)
+    result, states = np.empty((len(series), count)), np.zeros((5, count))
+    level, correlated, exposure, peak, hidden = states[0], states[1], states[2], states[3], states[4]
+    has_peak = False
     for index in range(len(series)):
         decay, exposure_decay, cosine, sine, gain_0, gain_1, gain_2, gain_3, gain_4, scale = rows[index]
-        source, target = series[index], result[index]
-        for column in range(count):
+        has_peak |= gain_3 != 0 or gain_4 != 0
+        for column in range(0 if has_peak else count):  # Most spectra have none, which halves the work.
+            second, third = decay * correlated[column], exposure_decay * exposure[column]
+            innovation = series[index, column] - level[column] - second - third
+            level[column] += gain_0 * innovation
+            correlated[column] = second + gain_1 * innovation
+            exposure[column] = third + gain_2 * innovation
+            result[index, column] = scale * innovation
+        for column in range(count if has_peak else 0):
             second, third = decay * correlated[column], exposure_decay * exposure[column]
             fourth = cosine * peak[column] + sine * hidden[column]
-            innovation = source[column] - level[column] - second - third - fourth
+            innovation = series[index, column] - level[column] - second - third - fourth
             hidden[column] = cosine * hidden[column] - sine * peak[column] + gain_4 * innovation
             level[column] += gain_0 * innovation
             correlated[column] = second + gain_1 * innovation
             exposure[column] = third + gain_2 * innovation
             peak[column] = fourth + gain_3 * innovation
-            target[column] = scale * innovation
+            result[index, column] = scale * innovation
     return result
 
 

@@ -82,20 +82,26 @@ def list_looks(channel: ChannelState, fits: Sequence[SegmentFit], indexes: Index
     """Return the looks in `fits` at the tests at `indexes`."""
     positions = np.full(len(channel.tests), -1)
     positions[indexes] = np.arange(len(indexes))
-    parts = []
+    rows, spreads, disturbed = list[float](), [], list[bool]()  # Of all looks in `fits`.
     for fit_index, fit in enumerate(fits):
-        design = fit.design
+        design, last_time = fit.design, fit.design.times.item(-1)
         tests, is_found = channel.find_tests(design.looks)
-        looks = (is_found & (design.owners[: len(tests)] != NO_INDEX) & (positions[tests] >= 0)).nonzero()[0]
-        tails = np.zeros(len(design.looks))
-        tails[design.pulses[::-1, 0].astype(int)] = design.times[-1] - design.pulses[::-1, 2]
-        spreads = measure_spreads(fit, channel.model.noise.unit)
-        is_disturbed = np.zeros(len(design.looks), bool)
+        tails = {look: last_time - end for look, _, end, _ in reversed(design.pulses.tolist())}
+        columns = zip(positions[tests].tolist(), is_found.tolist(), design.owners.tolist(), strict=False)
+        for look, (test, has_test, owner) in enumerate(columns):
+            rows += test if has_test and owner != NO_INDEX else -1, fit_index, look, tails.get(look, 0.0)
+        spreads.append(measure_spreads(fit, channel.model.noise.unit))
         if fit.disturbance_count:
-            is_disturbed = mark_disturbances(fit, 0.0, True) @ design.own_lag_responses > 1 / 2
-        columns = spreads[looks], is_disturbed[looks], tails[looks]
-        parts.append((positions[tests[looks]], np.full(len(looks), fit_index), looks, *columns))
-    return LookTable(fits, *map(np.concatenate, zip(*parts, strict=True)))
+            disturbed += (mark_disturbances(fit, 0.0, True).dot(design.own_lag_responses) > 1 / 2).tolist()
+        else:
+            disturbed += [False] * len(tests)
+    table = np.array(rows, float).reshape(-1, 4)
+    table = table[is_valid := table[:, 0] >= 0].T
+    tests, fit_indexes, looks = table[:3].astype(np.intp)
+    is_disturbed = np.array(disturbed, bool)[is_valid]
+    return LookTable(
+        fits, tests, fit_indexes, looks, np.concatenate(spreads)[is_valid], is_disturbed, table[3]
+    )
 
 
 def _summarize_spreads(sums: FloatArray) -> Spreads:

@@ -92,9 +92,9 @@ class _Measurer:
         ratios = np.abs(history.previous_effects) / self.sizes[:, 0]
         self.sizes *= np.where(ratios > 0, np.minimum(ratios, 1.0), 1.0)[:, None]
         # The last column is the sender's fitted lag, under which its looks are compared.
-        self.lags = np.tile(np.vstack([family.lags, family.lags[:1]]), (len(fit.senders), 1, 1))
+        self.lags = np.concatenate([family.lags, family.lags[:1]])[None].repeat(len(fit.senders), axis=0)
         for row, sender in enumerate(fit.senders):
-            if lag := channel.model.neighbors.get(sender, Neighbor()).lag:
+            if (neighbor := channel.model.neighbors.get(sender)) and (lag := neighbor.lag):
                 self.lags[row, -1] = lag.time_constant, lag.delay
         # A train has shown the delay of a confirmed response, so a much later one is another sender's.
         is_confirmed = np.bincount(self.rows, history.is_confirmed, len(fit.senders)) > 0
@@ -102,7 +102,7 @@ class _Measurer:
             self.lags[..., 1] > self.lags[:, -1:, 1] + MAX_EXCESS_DELAY_TRIALS * channel.trial_seconds
         )
         table = channel.min_effect * np.minimum(table, table[:, :1])
-        self.deviations = table[:, None] * np.append(family.factors, 1.0)[:, None]
+        self.deviations = table[:, None] * np.concatenate([family.factors, [1.0]])[:, None]
         self.deviations[:, -1] = self.deviations[:, 0] * (1 + self.lags[:, -1:, 0] / channel.trial_seconds)
         self.equations = LookEquations(
             self.fits, fit.senders, self.lags[:, :, None], probe_count, channel.model.own_lag.shape
@@ -121,6 +121,8 @@ class _Measurer:
     ) -> None:
         """Scale a hold's equations by the visible part of an effect. A whole quantum is always visible."""
         design, sensor = fit.design, self.channel.model.sensor
+        if not (sensor.quantum or sensor.has_dead_band):
+            return
         values = (design.values + design.subtracted) * design.scale
         if (fraction := compute_visible_fraction(sensor, values, self.channel.min_effect)) == 1:
             return
@@ -149,8 +151,8 @@ class _Measurer:
                     np.abs(fit.coefficients[: len(look_senders)]) * design.scale > neighbor.size / 2
                 )
                 responses = responses + [(look, neighbor.lag) for look in is_visible.nonzero()[0].tolist()]
-        pulse_senders = look_senders[design.pulses[:, 0].astype(int)]
         for look, lag in responses:
+            pulse_senders = look_senders[design.pulses[:, 0].astype(int)]
             sender = int(look_senders[look])
             is_single = (design.pulses[:, 0] == look).sum() == 1
             if not is_single or not is_late(channel, lag) or is_replicated(channel, sender):
@@ -158,7 +160,7 @@ class _Measurer:
             onset = design.pulses[(design.pulses[:, 0] == look).argmax(), 1] + lag.delay
             offsets = np.abs(design.pulses[:, 1:2] + self.family.lags[:, 1] - onset)
             is_ambiguous = (offsets < AMBIGUOUS_TRIALS * trial_seconds) & (
-                self.family.ranges == LagRange.DELAYED
+                self.family.ranges == LagRange.DELAYED.value
             )
             is_pulse = np.array(self.senders)[rows, None] == pulse_senders
             positions, members = ((is_pulse & (pulse_senders != sender)) @ is_ambiguous).nonzero()
@@ -199,7 +201,7 @@ class _Measurer:
     def mark_placebos(self) -> BoolArray:
         family, tails = self.family, np.zeros(len(self.rows))
         np.maximum.at(tails, self.looks.tests, self.looks.tail_seconds)
-        is_placebo = (family.ranges == LagRange.DELAYED) & (family.lags[:, 0] == family.lags[0, 0])
+        is_placebo = (family.ranges == LagRange.DELAYED.value) & (family.lags[:, 0] == family.lags[0, 0])
         return np.asarray(
             is_placebo & (tails[:, None] > family.lags[:, 1]) & (self.probe_factors == 1)[:, None]
         )
@@ -218,10 +220,11 @@ def isolate_probes(channel: ChannelState, fit: Measurement, history: History) ->
 
     Under a common lag, such a response leaks into the other probes at every member but its own.
     """
-    tests, effects, errors = history.tests, fit.effects.copy(), fit.errors.copy()
-    is_visible = (tests["score"] > CERTAIN_SCORE) & ~tests["is_variance"] & np.isfinite(errors[:, 0])
-    is_other = mark_members(fit.rows, fit.rows[is_visible]) & ~is_visible
-    if not is_other.any():
+    tests = history.tests
+    is_visible = (tests["score"] > CERTAIN_SCORE) & ~tests["is_variance"] & np.isfinite(fit.errors[:, 0])
+    if not (
+        is_visible.any() and (is_other := mark_members(fit.rows, fit.rows[is_visible]) & ~is_visible).any()
+    ):
         return fit
     rows, positions = np.unique(fit.rows[is_other], return_index=True)
     senders, keys = (
@@ -243,6 +246,7 @@ def isolate_probes(channel: ChannelState, fit: Measurement, history: History) ->
     estimates = equations.estimate_effects(equations.sum_equations(fit.weights[:, rows]), deviations)
     selection = rows.searchsorted(fit.rows[is_other]), slice(None), probes
     variances = fit.placebo_factor * estimates.errors[selection] ** 2
+    effects, errors = fit.effects.copy(), fit.errors.copy()
     effects[is_other] = estimates.effects[selection]
     errors[is_other] = np.sqrt(variances + fit.spreads.compute_mean_variances()[is_other, None])
     return fit._replace(effects=effects, errors=errors)

@@ -43,6 +43,7 @@ SETTLING_TRIALS = 40  # The remainder of a washout then has `PRECISE_COUNT` chan
 # The medians of two sets of this many normal changes differ by this factor less than once in a million.
 MIN_GAIN_CHANGE_COUNT = 8
 MIN_GAIN_RATIO = 20.0
+MAX_GAIN_MISMATCH = 1 / 3  # Of the logarithm of the level's factor, relative to the noise's.
 MIN_RESIDUAL_FRACTION = 1 / 3  # Of the changes. A fit leaves more of noise, and less of responses.
 _DECAYS = np.linspace(0, 1, 11).tolist()
 
@@ -62,14 +63,19 @@ def compute_min_scale(channel: ChannelState) -> float:
     return max(scale, _compute_noiseless_scale(channel))
 
 
+def _find_extremes(channel: ChannelState) -> tuple[float, float]:
+    """Return the lowest and the highest reading, each relative to the baseline of its segment."""
+    values = np.frombuffer(b"".join([x.values for x in channel.model.segments]), "<f4")
+    return float(values.min(initial=0.0)), float(values.max(initial=0.0))
+
+
 def _compute_noiseless_scale(channel: ChannelState) -> float:
     """Return the precision of a fit if the channel has no noise, and else 0.
 
     At the end of a washout, such a channel's changes are far smaller than the misfit of any response.
     """
-    holds = [x.get_readings()[1] for x in channel.model.segments]
-    widest = max(x.max(initial=0.0) - x.min(initial=0.0) for x in holds)
-    if channel.model.noise.unit >= MAX_SCALE_RATIO * MIN_RELATIVE_NOISE * widest:
+    low, high = _find_extremes(channel)
+    if channel.model.noise.unit >= MAX_SCALE_RATIO * MIN_RELATIVE_NOISE * (high - low):
         return 0.0  # No smaller range is relevant either.
     narrowest, widest = _compute_ranges(channel)
     size = max([narrowest, *(min(x.size, widest) for x in channel.model.neighbors.values())])
@@ -252,6 +258,10 @@ def has_gain_changed(channel: ChannelState, newest_fit: SegmentFit | None) -> bo
     A push can cause the newer noise, so a rise counts only once it has lasted for a whole hold. Lagged
     responses raise the changes and a level near 0 alike, so it must also remain in that hold's residuals.
     """
+    baselines, (low, high) = [x.baseline for x in channel.model.segments], _find_extremes(channel)
+    low, high = min(baselines) + low, max(baselines) + high
+    if low * high > 0 and max(low / high, high / low) < MIN_GAIN_RATIO ** (1 - MAX_GAIN_MISMATCH):
+        return False  # No two levels differ enough.
     parts = [
         (*mark_undisturbed_changes(x), x.baseline + x.get_readings()[1][1:]) for x in channel.model.segments
     ]
@@ -265,7 +275,7 @@ def has_gain_changed(channel: ChannelState, newest_fit: SegmentFit | None) -> bo
     noise_change, level_change = np.log(newer) - np.log(older)
     if (
         abs(noise_change) < math.log(MIN_GAIN_RATIO)
-        or abs(level_change - noise_change) > abs(noise_change) / 3
+        or abs(level_change - noise_change) > MAX_GAIN_MISMATCH * abs(noise_change)
         or not _has_noise(channel)
     ):
         return False

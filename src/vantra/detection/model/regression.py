@@ -8,10 +8,9 @@ import math
 from collections.abc import Sequence
 
 import numpy as np
-from scipy.linalg import lapack
 
 from vantra.detection.evidence import Segment
-from vantra.detection.model import kalman
+from vantra.detection.model import kalman, least_squares
 from vantra.detection.model.design import FREE_DEVIATION, LINE_COUNT, Design, SignalModel
 from vantra.detection.model.lines import MAX_SPAN_TRIALS
 from vantra.detection.model.noise import Residuals
@@ -40,14 +39,16 @@ def list_penalties(model: SignalModel, reading_count: int, column_count: int) ->
 
 
 def _select_cheapest_terms(
-    rows: FloatArray, columns: FloatArray, values: FloatArray, precisions: FloatArray, penalties: FloatArray
+    rows: FloatArray, whitened: FloatArray, deviations: FloatArray, penalties: FloatArray
 ) -> FloatArray:
     """Return the result of `kalman.select_terms`, or that with the responses first if its penalty is lower.
 
     A greedy search can take equal responses to consecutive pulses for a level shift with a spike in each gap.
     """
+    columns, values = whitened[:, :-1].copy(), whitened[:, -1].copy()
+    precisions = (deviations > 0) / (deviations * deviations + 1e-12)
     count, first = len(values), kalman.select_terms(rows, columns, values, precisions, penalties)
-    if np.count_nonzero(first[: 2 * count]) < 2 or not first[count : 2 * count].any():
+    if len(disturbances := first[: 2 * count].nonzero()[0]) < 2 or disturbances[-1] < count:
         return first
     response_penalties = np.append(np.full(2 * count, np.inf), penalties[2 * count :])
     is_response = kalman.select_terms(rows, columns, values, precisions, response_penalties)[2 * count :] != 0
@@ -65,11 +66,10 @@ class SegmentFit:
         self.segment, self.design, self.model = segment, design, model
         self.trials = design.times / model.trial_seconds
         self.extras = np.zeros((3, len(design.times)))
-        explorers, times = design.explorers, design.times[:, None]
-        self.is_exploring = (times <= explorers["start"]) | (times > explorers["end"])
-        self.profile = self.is_exploring @ design.explorer_variances
-        self.exposure = self._expected = float(self.profile.max())
-        self.profile /= self.exposure or 1.0
+        self.is_exploring, self.profile, self.exposure = least_squares.profile_exploration(
+            design.times, design.explorers, design.explorer_variances
+        )
+        self._expected = self.exposure
         self._fit_terms()
 
     def _fit_terms(self) -> None:
@@ -80,50 +80,41 @@ class SegmentFit:
         series[:, :-1], series[:, -1] = design.columns, design.values
         self.rows = kalman.build_filter(self.trials, model.spectrum, extras)
         self.whitened = kalman.whiten_series(self.rows, series)
-        response_rate = max(model.response_rate, MIN_RESPONSE_RATE)
         penalties = list_penalties(model, count, len(design.deviations))
-        precisions = (design.deviations > 0) / (design.deviations**2 + 1e-12)
-        columns, values = self.whitened[:, :-1].copy(), self.whitened[:, -1].copy()
-        squares = _select_cheapest_terms(self.rows, columns, values, precisions, penalties) ** 2
-        self.disturbance_count = np.count_nonzero(squares[: 2 * count])
+        estimates = _select_cheapest_terms(self.rows, self.whitened, design.deviations, penalties)
+        self.disturbance_count = len(estimates[: 2 * count].nonzero()[0])
         if self.disturbance_count:
-            extras[:2] += squares[: 2 * count].reshape(2, count)
+            extras[:2] += estimates[: 2 * count].reshape(2, count) ** 2
             self.rows = kalman.build_filter(self.trials, model.spectrum, extras)
             self.whitened = kalman.whiten_series(self.rows, series)
-        variances = np.maximum(design.deviations**2, 4 * squares[2 * count :])
-        self.is_selected = variances > 0
         # About half as many responses are too weak to be selected, and those are of about `min_effect`.
-        variances[~self.is_selected] = response_rate / 2 * (model.min_effect / design.scale) ** 2 + 1e-12
-        self.prior_variances, self.products = variances, self.whitened.T @ self.whitened
-        diagonal = self.products.ravel()[: -1 : len(self.products) + 1]
-        diagonal += 1 / variances + 1e-13 * diagonal
+        variance = max(model.response_rate, MIN_RESPONSE_RATE) / 2 * (model.min_effect / design.scale) ** 2
+        self.products = self.whitened.T.dot(self.whitened)
+        self.is_selected, self.prior_variances = least_squares.add_priors(
+            self.products, design.deviations, estimates[2 * count :], variance + 1e-12
+        )
         self.solve_equations(self.products[:-1])
-        self.residuals = design.values - design.columns @ (self.coefficients * self.is_selected)
-        innovations = self.whitened[:, -1] - self.whitened[:, :-1] @ self.coefficients
-        self.residual_sum = float(innovations @ innovations + self.coefficients**2 @ (1 / variances))
-        constrained = self.covariance.diagonal() / variances
-        self.degrees_of_freedom = max(count - 1 - float((1 - constrained) @ self.is_selected), 1.0)
-        ratio = self.residual_sum / self.degrees_of_freedom
+        self.residuals, residual_sum, freedoms = least_squares.compute_residuals(
+            series, self.whitened, self.coefficients, self.covariance, self.is_selected, self.prior_variances
+        )
+        self.degrees_of_freedom = max(count - 1 - freedoms, 1.0)
+        ratio = residual_sum / self.degrees_of_freedom
         # The channel's scale applies unless this segment is noisier by two standard errors.
         self.variance_factor = ratio if ratio > 1 + 2 * math.sqrt(2 / self.degrees_of_freedom) else 1.0
 
     def solve_equations(self, equations: FloatArray) -> None:
         """Set the coefficients from normal `equations`, whose last column is the right-hand side."""
-        self._information = equations[:, :-1]
-        factor, error_code = lapack.dpotrf(equations[:, :-1])
-        if error_code:  # Rounding has made nearly equal columns indefinite.
-            self.covariance: FloatArray = np.asarray(np.linalg.inv(equations[:, :-1]), float)
-        else:
-            factor = lapack.dtrtri(factor, overwrite_c=True)[0]
-            self.covariance = factor @ factor.T
-        self.coefficients = self.covariance @ equations[:, -1]
-        self.coefficients += self.covariance @ (equations[:, -1] - equations[:, :-1] @ self.coefficients)
+        self._equations, self.covariance = equations, np.empty((len(equations), len(equations)))
+        if not least_squares.invert_information(equations, self.covariance):
+            # Rounding has made nearly equal columns indefinite.
+            self.covariance[:] = np.linalg.inv(equations[:, :-1])
+        self.coefficients, self._trace = least_squares.solve_coefficients(equations, self.covariance)
 
     def regress_products(self, products: FloatArray) -> FloatArray:
         """Return the coefficients of series that have these `products` with the whitened design."""
-        if self.covariance.trace() < MAX_EXPLICIT_VARIANCE:
-            return self.covariance @ products
-        return np.asarray(np.linalg.solve(self._information, products), float)
+        if self._trace < MAX_EXPLICIT_VARIANCE:
+            return np.asarray(self.covariance.dot(products))
+        return np.ascontiguousarray(np.linalg.solve(self._equations[:, :-1], products), float)
 
     def fit_exposure(self) -> None:
         """Estimate the variance that the explorers add, and fit again if it is not what was assumed."""
@@ -173,6 +164,12 @@ class SegmentFit:
         coefficients = np.column_stack([self.regress_products(columns.T @ whitened), self.coefficients])
         whitened = np.column_stack([whitened, self.whitened[:, -1]])
         return whitened, whitened - columns @ coefficients
+
+    def score_series(self, series: FloatArray) -> FloatArray:
+        """Return three rows: each column's score, its information, and that shared with the last column."""
+        whitened = kalman.whiten_series(self.rows, np.ascontiguousarray(series))
+        fitted = self.regress_products(self.whitened.T.dot(whitened)[:-1])
+        return least_squares.multiply_remainders(whitened, self.whitened, fitted, self.coefficients)
 
     def compute_exposure_loss(self) -> float:
         """Return the factor by which explorers and excess noise raise the variance of the looks."""

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from vantra.detection.model import kalman
+from vantra.detection.model import amplitudes, kalman
 from vantra.detection.model.events import list_edges, mark_exploration, mark_pulses
 from vantra.detection.model.probe_shape import compute_shape_responses
 from vantra.detection.model.regression import MIN_RESPONSE_RATE, SegmentFit
@@ -28,7 +28,6 @@ _LIMIT_TRIALS = np.array([160, 2 * MAX_LONG_DELAY_TRIALS, 1000, 2 * MAX_LONG_REL
 _OFFSETS = np.array([x for x in itertools.product((0, -1, 1), repeat=4) if np.count_nonzero(x) <= 2], float)
 _SYMMETRIC_OFFSETS = np.tile(list(itertools.product((0.0, -1.0, 1.0), repeat=2)), 2)
 MAX_STEP_COUNT = 30
-AMPLITUDE_PASS_COUNT = 4
 MAX_RANGE_MULTIPLE = 100  # The prior deviation of an effect, relative to the range of the readings.
 # Their hyperbolic sines are standard errors. Unknown initial levels can leave a long tail.
 _EFFECT_OFFSETS = np.linspace(-5, 5, 41)
@@ -49,32 +48,12 @@ class Amplitudes(NamedTuple):
 
     costs: FloatArray
     effects: FloatArray
-    initial_fractions: FloatArray  # The median over the segments.
-    # By segment and shape: the log-likelihood that the response gains, and would gain from a level of 0.
+    errors: FloatArray  # Of the effects, if the initial levels were known.
+    # By segment and shape: the level that earlier pushes and trials have left, as a fraction of the effect,
+    initial_fractions: FloatArray
+    # and the log-likelihood that the response gains, and would gain from a level of 0.
     gains: FloatArray
     expected_gains: FloatArray
-
-
-class _Products(NamedTuple):
-    """By segment and shape, of the response x, the decay h of the initial level, and the readings y."""
-
-    xx: FloatArray
-    xh: FloatArray
-    hh: FloatArray
-    xy: FloatArray
-    hy: FloatArray
-    yy: FloatArray
-
-    def fit_fractions(self, effects: FloatArray) -> FloatArray:
-        """Return the level that earlier pushes and trials have left, as a fraction of the effect."""
-        return np.asarray(
-            ((self.hy - effects * self.xh) * effects / (self.hh * effects**2 + 1e-9)).clip(0, 1)
-        )
-
-    def sum_squares(self, effects: FloatArray) -> FloatArray:
-        levels = effects * self.fit_fractions(effects)
-        explained = effects * (2 * self.xy - effects * self.xx - 2 * levels * self.xh)
-        return np.asarray(self.yy - explained - levels * (2 * self.hy - levels * self.hh))
 
 
 class _Projection:
@@ -94,22 +73,16 @@ class _Projection:
         self._rows = kalman.build_filter(fit.trials, fit.model.spectrum, extras)
         columns = kalman.whiten_series(self._rows, np.ascontiguousarray(design.columns[:, is_kept]))
         vectors, singular_values, _ = np.linalg.svd(columns * np.sqrt(fit.prior_variances[is_kept]), False)
-        self._vectors, self._shrinkages = vectors, 1 - 1 / np.hypot(1, singular_values)
-        self.freedoms = max(len(self.times) - 1 - float((self._shrinkages > 0.5).sum()), 2.0)
-        self.values = self.transform_series(design.values[:, None] * design.scale)[:, 0]
+        shrinkages = 1 - 1 / np.hypot(1, singular_values)
+        self._vectors, self._shrunk_vectors = vectors, vectors * shrinkages
+        self.freedoms = max(len(self.times) - 1 - float(np.count_nonzero(shrinkages > 0.5)), 2.0)
+        self.values = self.transform_series(design.values[:, None] * design.scale).ravel()
 
     def transform_series(self, series: FloatArray) -> FloatArray:
         """Return columns whose products are those of the generalized least squares."""
-        whitened = kalman.whiten_series(self._rows, np.ascontiguousarray(series / self._scale))
-        return np.asarray(
-            whitened - self._vectors @ (self._shrinkages[:, None] * (self._vectors.T @ whitened))
-        )
-
-
-def _compute_profile_costs(sums: FloatArray, freedoms: FloatArray) -> tuple[FloatArray, FloatArray]:
-    """Return the total costs, and the variance factor of each segment, which is at least 1."""
-    factors = np.maximum(sums / freedoms, 1.0)
-    return (np.maximum(sums, 0.0) / factors + freedoms * np.log(factors)).sum(axis=0) / 2, factors
+        whitened = kalman.whiten_series(self._rows, np.divide(series, self._scale, order="C"))
+        whitened -= self._shrunk_vectors.dot(self._vectors.T.dot(whitened))
+        return whitened
 
 
 class MeanModel:
@@ -117,55 +90,37 @@ class MeanModel:
 
     def __init__(self, fits: Sequence[SegmentFit], sender: int, probe: int, has_disturbances: bool) -> None:
         self.parts = [_Projection(fit, sender, probe, has_disturbances) for fit in fits]
-        self._freedoms = np.array([[part.freedoms] for part in self.parts])
-        self._range = max(float(np.ptp(fit.design.values)) * fit.design.scale for fit in fits) + 1e-30
+        self._freedoms = np.array([part.freedoms for part in self.parts])
+        ranges = (float(x.design.values.max() - x.design.values.min()) * x.design.scale for x in fits)
+        self._range = max(ranges) + 1e-30
+        self._prior_precision = (MAX_RANGE_MULTIPLE * self._range) ** -2
 
-    def _compute_products(self, shapes: FloatArray) -> _Products:
+    def _compute_products(self, shapes: FloatArray) -> FloatArray:
         return self._multiply_responses(compute_shape_responses(x.times, x.edges, shapes) for x in self.parts)
 
-    def _multiply_responses(self, responses: Iterable[tuple[FloatArray, FloatArray]]) -> _Products:
+    def _multiply_responses(self, responses: Iterable[tuple[FloatArray, FloatArray]]) -> FloatArray:
         """`responses` has a result of `compute_shape_responses` for each segment."""
-        rows = []
-        for part, columns in zip(self.parts, responses, strict=True):
-            x, h = map(part.transform_series, columns)
-            squares = (np.einsum("ij,ij->j", *pair) for pair in ((x, x), (x, h), (h, h)))
-            y = part.values
-            rows.append((*squares, y @ x, y @ h, np.full(x.shape[1], y @ y)))
-        return _Products(*np.swapaxes(rows, 0, 1))
-
-    def _solve_products(self, products: _Products) -> tuple[Amplitudes, FloatArray]:
-        """Also return the standard error of each effect, if its initial levels were known."""
-        xx, xh, hh, xy, hy, yy = products
-        fractions, factors = np.zeros(xx.shape), np.ones(xx.shape)
-        for _ in range(AMPLITUDE_PASS_COUNT):
-            is_free, total = (fractions > 0) & (fractions < 1), xx + fractions * (2 * xh + fractions * hh)
-            information = np.where(is_free, xx - xh**2 / (hh + 1e-300), total)
-            scores = np.where(is_free, xy - xh * hy / (hh + 1e-300), xy + fractions * hy)
-            prior = (MAX_RANGE_MULTIPLE * self._range) ** -2
-            effects = (scores / factors).sum(axis=0) / ((information / factors).sum(axis=0) + prior)
-            sums, fractions = products.sum_squares(effects), products.fit_fractions(effects)
-            costs, factors = _compute_profile_costs(sums, self._freedoms)
-        amplitudes = Amplitudes(
-            costs,
-            effects,
-            np.median(fractions, axis=0),
-            (yy - sums) / factors / 2,
-            effects**2 * xx / factors / 2,
+        return np.array(
+            [
+                amplitudes.multiply_series(part.transform_series(np.concatenate(x, axis=1)), part.values)
+                for part, x in zip(self.parts, responses, strict=True)
+            ]
         )
-        return amplitudes, ((total / factors).sum(axis=0) + prior) ** -0.5
+
+    def _solve_products(self, products: FloatArray) -> Amplitudes:
+        return Amplitudes(*amplitudes.fit_amplitudes(products, self._freedoms, self._prior_precision))
 
     def fit_amplitudes(self, shapes: FloatArray) -> Amplitudes:
-        return self._solve_products(self._compute_products(shapes))[0]
+        return self._solve_products(self._compute_products(shapes))
 
     def sample_effects(self, shapes: FloatArray) -> tuple[FloatArray, FloatArray]:
         """Return a grid of effects for each of `shapes`, and the logarithm of each one's likelihood mass."""
         products = self._compute_products(shapes)
-        amplitudes, errors = self._solve_products(products)
-        effects = amplitudes.effects + errors * np.sinh(_EFFECT_OFFSETS)[:, None]
-        costs = [_compute_profile_costs(products.sum_squares(x), self._freedoms)[0] for x in effects]
+        _, centers, errors, *_ = self._solve_products(products)
+        effects = centers + errors * np.sinh(_EFFECT_OFFSETS)[:, None]
         # The prior of the effect is uniform in its logarithm, from its error on.
         widths = errors * np.cosh(_EFFECT_OFFSETS)[:, None] / np.hypot(effects, errors)
-        return effects, np.log(widths) - costs
+        return effects, np.log(widths) - amplitudes.compute_costs(products, self._freedoms, effects)
 
     def compute_costs(self, shapes: FloatArray) -> FloatArray:
         return self.fit_amplitudes(shapes).costs
@@ -179,13 +134,16 @@ class MeanModel:
             )
             for x in self.parts
         )
-        return float(self._solve_products(self._multiply_responses(responses))[0].costs[0])
+        return float(self._solve_products(self._multiply_responses(responses)).costs[0])
 
     def compute_intermittent_cost(self, shape: FloatArray) -> float:
         """Return the cost of `shape` with a free amplitude in each segment, by Akaike's criterion."""
-        products = self._compute_products(shape)
-        sums = products.sum_squares(products.xy / (products.xx + (MAX_RANGE_MULTIPLE * self._range) ** -2))
-        return float(_compute_profile_costs(sums, self._freedoms)[0][0]) + len(self.parts) - 1
+        products, cost = self._compute_products(shape), len(self.parts) - 1.0
+        effects = products[:, amplitudes.XY] / (products[:, amplitudes.XX] + self._prior_precision)
+        for index in range(len(products)):
+            part = slice(index, index + 1)
+            cost += amplitudes.compute_costs(products[part], self._freedoms[part], effects[part]).item()
+        return cost
 
     def compute_linear_cost(self, shape: FloatArray, trial_seconds: float) -> float:
         """Return the cost of any sum of the symmetric `shape` and other lags with its delay."""
@@ -198,12 +156,13 @@ class MeanModel:
             remainder = remainders[:, :1] / math.sqrt((remainders[:, 0] ** 2).sum() + self._range**-2)
             block = np.column_stack([responses, part.values])
             blocks.append(block.T @ block - (block.T @ remainder) @ (remainder.T @ block))
-        products, factors = np.array(blocks), np.ones((len(blocks), 1))
+        products, factors = np.array(blocks), [1.0] * len(blocks)
         for _ in range(3):
-            total = (products / factors[..., None]).sum(axis=0)
+            total = (products.T / factors).sum(axis=2)
             vector = np.append(np.linalg.lstsq(total[:-1, :-1], total[:-1, -1], rcond=1e-12)[0], -1.0)
-            costs, factors = _compute_profile_costs((products @ vector @ vector)[:, None], self._freedoms)
-        return float(costs[0])
+            results = list(map(amplitudes.profile_scale, products @ vector @ vector, self._freedoms))
+            factors = [factor for _, factor in results]
+        return sum(cost for cost, _ in results)
 
 
 class SpreadModel:

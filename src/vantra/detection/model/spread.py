@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from vantra.detection.model.events import mark_exploration
 from vantra.detection.model.kalman import MEDIAN_DEVIATION
 from vantra.detection.model.regression import MIN_RESPONSE_RATE, SegmentFit
 from vantra.experiment.compilation import compile_kernel
@@ -58,7 +59,7 @@ def _measure_reference(fit: SegmentFit, squares: FloatArray, look: int) -> float
     """
     design, sender = fit.design, fit.design.looks["sender"][look]
     is_active = design.own_lag_responses[:, design.looks["sender"] == sender].sum(axis=1) > NEUTRAL_FRACTION
-    is_active |= fit.is_exploring[:, design.explorers["sender"] == sender].any(axis=1)
+    is_active |= mark_exploration(fit.segment, design.times, int(sender))
     pushed = (design.own_lag_responses[:, look] > NEUTRAL_FRACTION).nonzero()[0]
     indexes = (~is_active[1:] & ~is_active[:-1]).nonzero()[0]
     if len(indexes) < REFERENCE_COUNT // 2 or not len(pushed):
@@ -75,12 +76,13 @@ def measure_spreads(fit: SegmentFit, unit: float) -> FloatArray:
     """
     design = fit.design
     squares = ((fit.residuals[1:] - fit.residuals[:-1]) * design.scale) ** 2
-    variance = max(2 * unit**2, float(np.sort(squares)[len(squares) // 4]) / _LOWER_QUARTILE / 2)
+    (ordered := squares.copy()).sort()
+    variance = max(2 * unit**2, ordered.item(len(squares) // 4) / _LOWER_QUARTILE / 2)
     responses = design.own_lag_responses
     if design.added_variances.max() > 1:
         responses = responses * ~design.mark_other_spreads(responses.T).T
     sums = _score_looks(fit, squares, np.ascontiguousarray(responses), variance)
-    for look in (np.maximum(sums[:, 0], sums[:, 3]) > 0).nonzero()[0].tolist():
+    for look in [index for index, row in enumerate(sums.tolist()) if row[0] > 0 or row[3] > 0]:
         if (reference := _measure_reference(fit, squares, look)) > MIN_VARIANCE_RATIO * variance:
             sums[look] = _score_looks(fit, squares, responses[:, [look]].copy(), reference)
     return sums

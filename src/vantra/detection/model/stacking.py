@@ -48,9 +48,8 @@ def _whiten_segment(fit: SegmentFit) -> tuple[FloatArray, FloatArray, FloatArray
     # A tuner may oscillate. If it cannot hold, only its log tells that from periodic noise.
     if fit.model.lines and (design.explorers["is_unavailable"] & design.explorers["has_log"]).any():
         is_free[-2 * LINE_COUNT :] = False
-    whitened = kalman.whiten_series(
-        rows, np.column_stack([design.columns[:, is_free], design.values + design.subtracted])
-    )
+    series = np.column_stack([design.columns.compress(is_free, axis=1), design.values + design.subtracted])
+    whitened = kalman.whiten_series(rows, np.ascontiguousarray(series))
     columns, deviations = (
         whitened[:, :-1],
         np.where(design.deviations > 0, design.deviations, np.inf)[is_free],

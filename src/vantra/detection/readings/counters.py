@@ -49,6 +49,8 @@ def update_counter_evidence(known: CounterEvidence, values: FloatArray) -> Count
     """Return the evidence after one hold with the finite `values`."""
     changes = np.diff(values)
     increases, decreased = changes[changes > 0], values[1:][changes < 0]
+    if not known.is_counter and len(decreased) > MAX_REGULAR_RESET_FRACTION * len(increases):
+        return CounterEvidence(False, min(known.increase_count, 0))  # An ordinary gauge needs no quantiles.
     small, usual = np.quantile(increases, (0.1, 0.5)) if len(increases) else (0.0, 0.0)
     reset_count = int((np.abs(decreased) <= MAX_RESET_INCREASES * usual).sum())
     max_count = len(increases) * (MAX_REGULAR_RESET_FRACTION if 2 * small > usual else MAX_RESET_FRACTION)

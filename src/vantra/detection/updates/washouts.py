@@ -100,16 +100,15 @@ def _record_looks(
 ) -> None:
     """Add the looks at `sender`, whose hold began at `start` and whose washout takes `seconds`."""
     fit, keys = residuals.fit, residuals.fit.design.looks
-    starts = list_edges(fit.segment, sender)[:, 0]
-    washout.onset_count += residuals.mark_rises(residuals.onset_times, starts).tolist().count(False)
-    washout.shift_count += residuals.mark_rises(residuals.shift_times, starts).tolist().count(False)
+    washout.onset_count += residuals.count_other_events(residuals.onset_times, sender)
+    washout.shift_count += residuals.count_other_events(residuals.shift_times, sender)
     washout.reading_count += len(fit.design.times)
     for probe in sorted({y for x, y, is_valid in keys.tolist() if x == sender and is_valid}):
         if channel.get_probe_factor(sender, probe) > 1:
             continue
         looks = washout.looks.setdefault(probe, WashoutLooks())
         edges = list_edges(fit.segment, sender, probe)
-        rise = float(edges[0, 0])
+        rise = edges.item(0)
         level, has_shape = residuals.compute_level(rise), bool(fit.model.get_shape(sender, probe))
         has_step = has_shape or residuals.has_shift(rise, rise)  # A shape leaves no shift in the residuals.
         looks.timed_levels.append((fit.segment.start + rise, level))
@@ -130,7 +129,7 @@ def _record_looks(
             looks.rise_information = np.add(looks.rise_information or 0.0, information).tolist()
             looks.has_rise = looks.count < MAX_RISE_LOOK_COUNT and has_rise(channel, looks)
             if has_response:
-                release_seconds = residuals.find_last_change(float(starts[0])) - start
+                release_seconds = residuals.find_last_change(list_edges(fit.segment, sender).item(0)) - start
                 washout.release_seconds = max(washout.release_seconds, release_seconds)
             looks.calm_scales += [scale] * has_returned
             looks.is_rate_release_possible = _may_keep_values(channel, sender, probe, rise - start)
@@ -151,13 +150,13 @@ def record_washouts(
     channel, segment, times = ledger.channels[index], fit.segment, fit.design.times
     residuals, measured = HoldResiduals(channel, fit), segment.list_measured_senders()
     tolerance = START_TOLERANCE_TRIALS * channel.trial_seconds
-    pushed = set(fit.design.looks["sender"].tolist())
+    pushed, last_time = set(fit.design.looks["sender"].tolist()), times.item(-1)
     for sender in sorted(holds.keys() & set(channel.tests["sender"].tolist())):
         pair = ledger.pairs[sender]
         if pair.is_washed_out or not (ledger.is_open[sender] or sender in measured):
             continue
-        washout = pair.washouts.setdefault(index, Washout())
-        start, end = (x - segment.start for x in holds[sender])
+        washout = pair.washouts.get(index) or pair.washouts.setdefault(index, Washout())
+        start, end = holds[sender][0] - segment.start, holds[sender][1] - segment.start
         seconds = compute_washout_seconds(ledger, index, sender) - tolerance
         if sender in measured:
             is_due = washout.is_requested and pair.sender in retested_senders
@@ -166,14 +165,14 @@ def record_washouts(
             _record_looks(channel, residuals, washout, sender, start, seconds)
             is_missed = count == sum(x.count for x in washout.looks.values())
             if is_due and is_missed and not has_any_response(washout):
-                is_long = min(end - start, times[-1]) > LONG_HOLD_RATIO * seconds
+                is_long = min(end - start, last_time) > LONG_HOLD_RATIO * seconds
                 washout.missed_count += TRANSIENT_WEIGHT if is_long else 1.0
                 washout.allowed_seconds = float(list_edges(segment, sender)[0, 0]) - start
                 has_room = washout.allowed_seconds >= SETTLED_COUNT * channel.period_seconds
                 if washout.missed_count >= HALVING_COUNT + 1 and not (has_room or is_long):
                     washout.missed_count = MAX_MISSED_COUNT  # No shorter washout would rule out a release.
         edges = list_edges(segment, sender).ravel().tolist() if sender in pushed else []
-        bounds = [start, *edges, min(end, float(times[-1]))]
+        bounds = [start, *edges, min(end, last_time)]
         spans = [(x, y) for x, y in zip(bounds[::2], bounds[1::2], strict=True) if y - x >= seconds]
         if spans and (scale := residuals.get_scale(spans[0][1])) < math.inf:
             weight = 1.0 if sender in measured else UNREPORTED_WEIGHT
@@ -192,7 +191,7 @@ def record_washouts(
                 washout.steady_times.append(segment.start + time)
                 washout.steady_count += weight
                 washout.steady_seconds = min(washout.steady_seconds, spans[0][1] - spans[0][0])
-                washout.unseen_seconds = min(washout.unseen_seconds, float(times[0] - start))
+                washout.unseen_seconds = min(washout.unseen_seconds, times.item(0) - start)
             else:
                 washout.changed_count += weight
     return _update_calm_scale(ledger, index)
