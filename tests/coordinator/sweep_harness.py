@@ -38,6 +38,7 @@ class SweepHarness(Deployment):
         active_hours=(0.0, 24.0),
         seed=1,
         own_gain=0.0,
+        group_count=0,
         **settings,
     ):
         loops = loops or [build_loop(loop_id) for loop_id in "abc"]
@@ -52,6 +53,7 @@ class SweepHarness(Deployment):
             Scenario(build_fleet(loops, **settings), plant),
             seed=seed,
             node_count=node_count,
+            group_count=group_count,
             previous=previous,
         )
 

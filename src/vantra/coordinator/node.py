@@ -74,7 +74,8 @@ from vantra.coordinator.sweeps.rounds import SweepRounds
 from vantra.coordinator.tasks import RequestTasks, RunBlocking, run_inline, supervise_job
 from vantra.coordinator.timing import CoordinatorTiming
 from vantra.protocol.messages import CoordinatorMessage
-from vantra.store.groups import wrap_stores
+from vantra.store.batching import PacedStore
+from vantra.store.groups import GroupedStore, wrap_stores
 from vantra.store.history import HistoryRepository
 from vantra.store.interface import Compare, Store
 from vantra.store.items import ItemStore
@@ -120,6 +121,9 @@ class Coordinator:
         self.store: Store = store
         control_store = ClassifiedStore(store, TrafficClass.CONTROL)
         guardrail_store = ClassifiedStore(store, TrafficClass.GUARDRAIL)
+        # The control store's load must not grow with the rate of observations. See `journal/data-groups.md`.
+        self._paced_store = PacedStore(store) if isinstance(store, GroupedStore) else None
+        observation_store = self._paced_store or store
         self.run_blocking = run_blocking
         self.statistics = Statistics()
         self.tasks = RequestTasks()
@@ -165,7 +169,7 @@ class Coordinator:
             run_blocking,
             lambda topology: self.stops.list_stopped_resources(topology),
         )
-        self.snapshots = MapSnapshots(store, self.fleets, run_blocking, undo_log)
+        self.snapshots = MapSnapshots(store, self.fleets, run_blocking, undo_log, peers)
         self._undo_recorder = UndoRecorder(store, undo_log, run_blocking) if undo_log else None
         self.maps = MapReader(store, self.fleets, self.snapshots, run_blocking)
         self.diagnoses = DiagnosisService(
@@ -183,7 +187,7 @@ class Coordinator:
             store, self.fleets, self.maps, self.presence, service_clock, self.audit
         )
         self.faults = LoopFaults(store, self.presence, service_clock, timing)
-        self._incarnations = Incarnations(store, self.presence, service_clock, self.tasks, timing)
+        self._incarnations = Incarnations(observation_store, self.presence, service_clock, self.tasks, timing)
         self.quarantines = Quarantines(store, lambda: plans.topology, self.audit, service_clock)
         stop_storage = stop_storage or MemoryStopStorage()
         self.stops = Stops(
@@ -245,9 +249,9 @@ class Coordinator:
             analysis_processes,
             detector,
         )
-        self._analyzer = Analyzer(store, self.fleets, detectors, self.statistics, timing)
+        self._analyzer = Analyzer(observation_store, self.fleets, detectors, self.statistics, timing)
         self._observations = ObservationRouter(
-            store,
+            observation_store,
             self.rounds,
             self.presence,
             self._incarnations,
@@ -372,6 +376,8 @@ class Coordinator:
                     self._store_latencies,
                 ):
                     group.create_task(service.run())
+                if self._paced_store:
+                    group.create_task(self._paced_store.run())
                 for job in (
                     self._suspect_pushes.resume_reductions,
                     self._full_store_reports.run,

@@ -10,6 +10,9 @@ from vantra.store.interface import Compare, Delete, Entry, Put, Store, StoreErro
 from vantra.store.limits import validate_transaction
 
 BATCH_SIZE = 16
+# Event-loop time. An observation needs about five successive reads, so this delays its analysis by a second.
+PACED_INTERVAL_SECONDS = 0.25
+PACED_BATCH_SIZE = 256
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
@@ -103,7 +106,13 @@ def _merge_transactions(transactions: list[_Transaction]) -> _Transaction | None
 class BatchingStore:
     """Implements `Store` while `run` runs. Not for grants: merged transactions share a revision."""
 
-    def __init__(self, store: Store, concurrency: int = 1, batch_size: int = BATCH_SIZE) -> None:
+    def __init__(
+        self,
+        store: Store,
+        concurrency: int = 1,
+        batch_size: int = BATCH_SIZE,
+        read_interval_seconds: float = 0.0,
+    ) -> None:
         """With a `concurrency` above 1, that many batches are in flight, and commits may be reordered."""
         if isinstance(store, GroupedStore):
             raise TypeError("a store with data groups needs `create_batching_store`")
@@ -111,7 +120,7 @@ class BatchingStore:
         self.get_range, self.watch = store.get_range, store.watch
         self.compact, self.close, self.open_members = store.compact, store.close, store.open_members
         self._store = store
-        self._reads = Batcher(self._read_batch, batch_size)
+        self._reads = Batcher(self._read_batch, batch_size, read_interval_seconds)
         self._commits = Batcher(self._commit_batch, batch_size)
 
     async def run(self) -> None:
@@ -154,14 +163,29 @@ class BatchingStore:
 class GroupedBatchingStore(GroupedStore):
     """Each store has its own batches, so none waits for another store."""
 
-    def __init__(self, stores: Sequence[BatchingStore]) -> None:
+    def __init__(self, stores: Sequence[Store], own_stores: Sequence[BatchingStore]) -> None:
         super().__init__(stores[0], stores[1:])
-        self._stores = stores
+        self._own_stores = own_stores
 
     async def run(self) -> None:
-        await gather_results(store.run() for store in self._stores)
+        await gather_results(store.run() for store in self._own_stores)
+
+
+class PacedStore(GroupedStore):
+    """Its users, and their results of `create_batching_store`, share the requests to the control store.
+
+    While `run` runs, it reads that store once in `PACED_INTERVAL_SECONDS`, whatever the number of callers.
+    """
+
+    def __init__(self, store: GroupedStore) -> None:
+        control = BatchingStore(store.control, 1, PACED_BATCH_SIZE, PACED_INTERVAL_SECONDS)
+        super().__init__(control, store.groups)
+        self.run = control.run
 
 
 def create_batching_store(store: Store, concurrency: int = 1) -> BatchingStore | GroupedBatchingStore:
+    if isinstance(store, PacedStore):
+        groups = [BatchingStore(x, concurrency) for x in store.groups]
+        return GroupedBatchingStore([store.control, *groups], groups)
     stores = [BatchingStore(x, concurrency) for x in list_stores(store)]
-    return GroupedBatchingStore(stores) if len(stores) > 1 else stores[0]
+    return GroupedBatchingStore(stores, stores) if len(stores) > 1 else stores[0]

@@ -29,6 +29,7 @@ from vantra.detection.analysis import HoldContext
 from vantra.protocol.records import LeaseState
 from vantra.store.batching import BATCH_SIZE, BatchTimer, create_batching_store
 from vantra.store.fleets import FLEET_HEAD_KEY, decode_fleet_head
+from vantra.store.groups import find_data_index, list_data_stores
 from vantra.store.interface import Compare, Store
 from vantra.store.receivers import ReceiverRepository
 
@@ -38,7 +39,6 @@ MAX_CONCURRENT_ANALYSES = 16 * BATCH_SIZE
 BATCH_INTERVAL_SECONDS = 0.25
 # With this many analyses queued, saves wait for that interval too. Results from many nodes arrive singly.
 MIN_BACKLOG_COUNT = 3 * BATCH_SIZE
-_THIS_WORKER = "this worker"
 
 
 def _count_loops(active_round: ActiveRound) -> int:
@@ -64,7 +64,10 @@ class Analyzer:
         self._timing = timing
         self._backlog = Backlog(store)
         self._start_timer, self._save_timer = BatchTimer(), BatchTimer()
-        self._analysis_limit = NodeSlots(MAX_CONCURRENT_ANALYSES)
+        # Each data group has its own slots, so that the analyses of an unavailable one block no others.
+        self._analysis_limit = NodeSlots(
+            max(MAX_CONCURRENT_ANALYSES // len(list_data_stores(store)), 2 * BATCH_SIZE)
+        )
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
@@ -89,9 +92,10 @@ class Analyzer:
     ) -> None:
         delay_seconds, backlog = self._timing.retry_seconds, self._backlog
         is_large = is_tracked = _count_loops(active_round) >= LARGE_LOOP_COUNT
+        group_name = str(find_data_index(self._store, packed.header.loop))
         while not active_round.is_finished:
             with backlog.track_item(packed.header.round_id) if is_tracked else nullcontext():
-                async with self._analysis_limit.acquire_slot([_THIS_WORKER], active_round.index.plan.end):
+                async with self._analysis_limit.acquire_slot([group_name], active_round.index.plan.end):
                     if is_large:
                         await self._start_timer.wait_for_batch(BATCH_INTERVAL_SECONDS)
                     if active_round.is_finished:

@@ -21,8 +21,9 @@ from vantra.protocol.messages import HoldProgress
 from vantra.protocol.records import Lease, LeaseState, Observation, VoidReason
 from vantra.protocol.rounds import MIN_OBSERVATION_TIMEOUT_TRIALS, Experiment, compute_observation_timeout
 from vantra.store.batch_writer import BatchWriter
-from vantra.store.batching import BATCH_SIZE
+from vantra.store.batching import BATCH_SIZE, PACED_BATCH_SIZE
 from vantra.store.codec import Codec
+from vantra.store.groups import GroupedStore
 from vantra.store.interface import Store
 from vantra.store.leases import (
     INCIDENT_VERSION_KEY,
@@ -74,7 +75,9 @@ class HoldContextReader:
         self._final_leases: dict[str, Lease] = {}
         self._sender_holds: dict[str, tuple[float, float]] = {}  # By experiment id, as reported to this node.
         self._reported_holds: dict[str, tuple[float, float]] = {}
-        self._read_limit = asyncio.Semaphore(MAX_CONCURRENT_READS)
+        self._read_limit = asyncio.Semaphore(
+            PACED_BATCH_SIZE if isinstance(store, GroupedStore) else MAX_CONCURRENT_READS
+        )
 
     async def publish_progress(self, loop_id: str, progress: HoldProgress) -> None:
         experiment = self._index.experiments.get(progress.experiment_id)

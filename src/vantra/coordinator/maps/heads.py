@@ -1,7 +1,8 @@
 """One linearizable read of the map's head keys, shared by concurrent queries."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
+from typing import Generic, TypeVar
 
 from vantra.store.fleets import FLEET_HEAD_KEY
 from vantra.store.interface import Entry, Store, StoreError
@@ -15,12 +16,16 @@ MIN_INTERVAL_SECONDS = 0.015  # Between the starts of any two requests.
 BACKLOG_INTERVAL_SECONDS = 0.06
 
 
-class HeadReader:
-    """A caller gets the result of a request that was sent after its call."""
+Heads = list[Entry | None]  # The entries of the fleet's head and of the couplings' head.
+Result = TypeVar("Result")
 
-    def __init__(self, store: Store) -> None:
-        self._store = store
-        self._waiters: list[asyncio.Future[list[Entry | None] | StoreError]] = []
+
+class SharedReader(Generic[Result]):
+    """A caller gets the result of a call of `read` that began after its own call."""
+
+    def __init__(self, read: Callable[[], Awaitable[Result]]) -> None:
+        self._read = read
+        self._waiters: list[asyncio.Future[Result | StoreError]] = []
         self._has_waiters = asyncio.Event()
 
     async def run(self, has_backlog: Callable[[], bool] = lambda: False) -> None:
@@ -38,9 +43,9 @@ class HeadReader:
             waiters, self._waiters = self._waiters, []
             interval_seconds = BACKLOG_INTERVAL_SECONDS if has_backlog() else MIN_INTERVAL_SECONDS
             asyncio.get_running_loop().call_later(interval_seconds, start_lock.release)
-            outcome: list[Entry | None] | StoreError
+            outcome: Result | StoreError
             try:
-                outcome = await self._store.get_many([FLEET_HEAD_KEY, COUPLING_HEAD_KEY])
+                outcome = await self._read()
             except StoreError as error:
                 # Later callers fail too, instead of waiting for a second timeout.
                 outcome, waiters, self._waiters = error, waiters + self._waiters, []
@@ -48,11 +53,15 @@ class HeadReader:
                 if not waiter.cancelled():
                     waiter.set_result(outcome)
 
-    async def read_heads(self) -> list[Entry | None]:
-        """Return the entries of the fleet's head and of the couplings' head."""
+    async def read_heads(self) -> Result:
         self._waiters.append(asyncio.get_running_loop().create_future())
         self._has_waiters.set()
         outcome = await self._waiters[-1]
         if isinstance(outcome, StoreError):
             raise outcome
         return outcome
+
+
+class HeadReader(SharedReader[Heads]):
+    def __init__(self, store: Store) -> None:
+        super().__init__(lambda: store.get_many([FLEET_HEAD_KEY, COUPLING_HEAD_KEY]))

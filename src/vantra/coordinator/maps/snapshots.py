@@ -8,10 +8,12 @@ from functools import partial
 
 from vantra.coordinator.fleet_registry import FleetRegistry, FleetVersion
 from vantra.coordinator.maps.grouped_index import GroupedCouplingView
+from vantra.coordinator.maps.head_relay import HeadRelay
 from vantra.coordinator.maps.heads import HeadReader
 from vantra.coordinator.maps.index import CouplingIndex
 from vantra.coordinator.maps.live_couplings import LiveCouplings
 from vantra.coordinator.membership.epochs import EpochCache
+from vantra.coordinator.replication.peers import Peers
 from vantra.coordinator.tasks import RunBlocking
 from vantra.protocol.sweeps import Sweep
 from vantra.protocol.verdicts import Verdict
@@ -110,11 +112,17 @@ class MapSnapshots:
     """Mirrors the live couplings. A read asks the store for their last revision, and waits for the mirror."""
 
     def __init__(
-        self, store: Store, fleets: FleetRegistry, run_blocking: RunBlocking, undo_log: UndoLog | None = None
+        self,
+        store: Store,
+        fleets: FleetRegistry,
+        run_blocking: RunBlocking,
+        undo_log: UndoLog | None = None,
+        peers: Peers | None = None,
     ) -> None:
         control, *groups = list_stores(store)
         self.heads = HeadReader(control)
         self._group_heads = list(map(HeadReader, groups))
+        self._relay = HeadRelay(peers, [self.heads, *self._group_heads]) if peers and groups else None
         self._store = store
         self._fleets = fleets
         self._run_blocking = run_blocking
@@ -132,7 +140,8 @@ class MapSnapshots:
         await gather_results(mirror.run() for mirror in self._couplings)
 
     async def serve_heads(self, has_backlog: Callable[[], bool]) -> None:
-        await gather_results(reader.run(has_backlog) for reader in (self.heads, *self._group_heads))
+        jobs = [reader.run(has_backlog) for reader in (self.heads, *self._group_heads)]
+        await gather_results([*jobs, self._relay.run()] if self._relay else jobs)
 
     async def open_couplings(self, sweep_id: int | None, revisions: Revisions = ()) -> MapSnapshot:
         """Return a snapshot for reading couplings only, which takes one request to each store.
@@ -171,8 +180,11 @@ class MapSnapshots:
         store_count = 1 + len(self._group_heads)
         if len(revisions := revisions or (0,) * store_count) != store_count:
             raise CompactedError(f"the cursor has {len(revisions)} revisions, for {store_count} stores")
-        readers = [self.heads, *(self._group_heads[index] for index in indexes if self._group_heads)]
-        heads = await gather_results(reader.read_heads() for reader in readers)
+        if self._relay and len(indexes) == len(self._group_heads):
+            heads = await self._relay.read_heads()
+        else:
+            readers = [self.heads, *(self._group_heads[index] for index in indexes if self._group_heads)]
+            heads = await gather_results(reader.read_heads() for reader in readers)
         fleet_entry, revision = heads[0][0], revisions[0]
         if revision and fleet_entry and fleet_entry.revision > revision:
             fleet_entry = (await self._reader.read_groups([[FLEET_HEAD_KEY]], revision)).get(FLEET_HEAD_KEY)
