@@ -67,6 +67,14 @@ async def test_node_with_a_lagging_watch_returns_each_groups_last_save(nodes):
             revision = couplings.revision
 
 
+async def test_cursor_omits_the_first_couplings_of_a_group(nodes):
+    await save_row(nodes[0], "b", build_verdict("a", "b", 9.0), build_verdict("c", "b", 8.0))
+    first = await nodes[0].maps.list_couplings(limit=1)
+    await save_row(nodes[0], "m", build_verdict("a", "m", 3.0))
+    second = await nodes[1].maps.list_couplings(cursor=first.next_cursor)
+    assert (list_names(second.items), second.revision) == (["cb"], first.revision)
+
+
 async def test_unavailable_group_fails_only_the_reads_that_need_it(nodes, groups):
     await save_row(nodes[0], "b", build_verdict("a", "b", 5.0))
     for index, group in enumerate(groups):

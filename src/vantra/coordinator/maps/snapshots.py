@@ -190,7 +190,7 @@ class MapSnapshots:
             fleet_entry = (await self._reader.read_groups([[FLEET_HEAD_KEY]], revision)).get(FLEET_HEAD_KEY)
         head, guard = decode_fleet_head(fleet_entry)
         fleet = await self._fleets.resolve_head(head, guard)
-        last_changes = [guard.revision] + [0] * len(self._group_heads)
+        last_changes = [guard.revision] + [1] * len(self._group_heads)  # An empty store has revision 1.
         for index, (_, entry) in zip(indexes, heads[bool(self._group_heads) :], strict=True):
             if entry:
                 if self._couplings[index].index.revision < entry.revision:
