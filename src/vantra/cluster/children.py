@@ -56,7 +56,8 @@ def create_member_process(
         # Reads wait during each commit of the database and each step of a compaction, so both are kept short.
         # A smaller batch throttles bursts of grants. One above 512 grows a buffer that requests copy.
         "backend-batch-limit": 448,
-        f"{experimental}compaction-batch-limit": 250,
+        # Each step flushes the database. Beside data groups, the values are small, so that is its whole cost.
+        f"{experimental}compaction-batch-limit": 2000 if config.cluster.groups else 250,
         "pre-vote": "true",
         # An election starts after once to twice this many milliseconds, and reads wait for it.
         "election-timeout": 700,

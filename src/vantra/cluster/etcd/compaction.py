@@ -22,6 +22,8 @@ from vantra.store.snapshot_reads import CURSOR_PIN_INTERVAL_SECONDS, PIN_PREFIX
 
 SAMPLE_SECONDS = 5
 INTERVAL_SECONDS = 30
+# Beside data groups. The control etcd has many small keys and writes, and would be compacting all the time.
+CONTROL_INTERVAL_SECONDS = 120
 RETENTION_SECONDS = 300
 LARGE_DATABASE_BYTES = 256 * 1024**2
 LARGE_DATABASE_RETENTION_SECONDS = 90
@@ -45,11 +47,16 @@ class _Sample(NamedTuple):
 
 
 class Compactor:
-    def __init__(self, store: Store, *, is_shared: bool = False) -> None:
-        """An etcd that `is_shared` is never compacted early, because other applications write no pins."""
+    def __init__(self, store: Store, *, is_shared: bool = False, has_groups: bool = False) -> None:
+        """An etcd that `is_shared` is never compacted early, because other applications write no pins.
+
+        The control etcd of a cluster that `has_groups` is compacted early only when it is short of space.
+        """
         self._store = store
         self._is_shared = is_shared
-        self._samples = deque[_Sample](maxlen=(RETENTION_SECONDS + INTERVAL_SECONDS) // SAMPLE_SECONDS + 1)
+        self._has_groups = has_groups
+        history_seconds = RETENTION_SECONDS + (CONTROL_INTERVAL_SECONDS if has_groups else INTERVAL_SECONDS)
+        self._samples = deque[_Sample](maxlen=history_seconds // SAMPLE_SECONDS + 1)
 
     async def sample_revision(self, used_bytes: int) -> None:
         """Call once in every `SAMPLE_SECONDS`."""
@@ -62,10 +69,11 @@ class Compactor:
         used_bytes = samples[0].used_bytes
         is_large = used_bytes > LARGE_DATABASE_BYTES
         retention_seconds: float = LARGE_DATABASE_RETENTION_SECONDS if is_large else RETENTION_SECONDS
-        interval_seconds: float = INTERVAL_SECONDS
+        prefers_latency = self._has_groups and not is_urgent
+        interval_seconds: float = CONTROL_INTERVAL_SECONDS if prefers_latency else INTERVAL_SECONDS
         has_grown = used_bytes > MAX_GROWTH_FACTOR * min(sample.used_bytes for sample in samples)
         max_early_revision = 0
-        if has_grown and not self._is_shared:
+        if has_grown and not (self._is_shared or prefers_latency):
             max_early_revision = await self._read_max_revision(PIN_PREFIX, retention_seconds)
         if max_early_revision:
             read_seconds = used_bytes / READ_BYTES_PER_SECOND
@@ -109,7 +117,9 @@ async def compact_periodically(config: NodeConfig) -> None:
     store = config.open_store()
     gateway = EtcdGateway(config.create_etcd_context())
     clients = [MemberClient(gateway, endpoint) for endpoint in config.etcd_endpoints]
-    compactor = Compactor(store, is_shared=config.cluster.external_etcd is not None)
+    compactor = Compactor(
+        store, is_shared=config.cluster.external_etcd is not None, has_groups=bool(config.cluster.groups)
+    )
     deferred: asyncio.Task[None] | None = None
 
     async def compact_after_round() -> None:
