@@ -6,6 +6,7 @@ fewer requests are merged than in a large fleet under load, and heartbeats are l
 
 import argparse
 import asyncio
+import random
 from collections import Counter
 
 from vantra.simulation.generator import GeneratorOptions, generate_scenario
@@ -13,6 +14,8 @@ from vantra.simulation.virtual.deployment import Deployment
 from vantra.simulation.virtual.runner import run_strictly
 from vantra.simulation.virtual.store import StoreClient
 from vantra.store.interface import Put
+
+READ_SECONDS = 10
 
 
 def count_requests(control_data, requests: Counter, puts: Counter) -> None:
@@ -51,12 +54,32 @@ async def run_rounds(deployment, requests, puts, analysis_count):
     return count_events("observations_analyzed"), count_events("leases_granted")
 
 
+async def run_readers(deployment, requests, reader_count):
+    """Return the number of queries in `READ_SECONDS`. Each reader stays on one node."""
+    await deployment.start_cluster()
+    loop_ids, rng, queries = list(deployment.loops), random.Random(0), Counter()
+
+    async def read_loops(node):
+        while True:
+            await asyncio.sleep(rng.uniform(0, 0.2))
+            await deployment.send_request(node, lambda x: x.maps.get_loop_couplings(rng.choice(loop_ids)))
+            queries[node.id] += 1
+
+    requests.clear()
+    tasks = [asyncio.create_task(read_loops(rng.choice(deployment.nodes))) for _ in range(reader_count)]
+    await asyncio.sleep(READ_SECONDS)
+    for task in tasks:
+        task.cancel()
+    return queries.total()
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--loops", type=int, default=2000)
     parser.add_argument("--nodes", type=int, default=9)
     parser.add_argument("--groups", type=int, default=4)
     parser.add_argument("--rounds", type=int, default=2)
+    parser.add_argument("--readers", type=int, default=0, help="Count per query instead, without a sweep.")
     parser.add_argument("--seed", type=int, default=4301)
     arguments = parser.parse_args()
     scenario = generate_scenario(GeneratorOptions(loop_count=arguments.loops, seed=arguments.seed))
@@ -70,13 +93,18 @@ def main() -> None:
     requests, puts = Counter(), Counter()
     count_requests(deployment.store.data, requests, puts)
     target_count = 0.9 * arguments.rounds * arguments.loops
-    analysis_count, grant_count = run_strictly(
-        deployment.event_loop, run_rounds(deployment, requests, puts, target_count)
-    )
-    print(f"{analysis_count} analyses, {grant_count} grants")
+    if arguments.readers:
+        count = run_strictly(deployment.event_loop, run_readers(deployment, requests, arguments.readers))
+        print(f"{count} queries in {READ_SECONDS} s")
+        puts.clear()
+    else:
+        count, grant_count = run_strictly(
+            deployment.event_loop, run_rounds(deployment, requests, puts, target_count)
+        )
+        print(f"{count} analyses, {grant_count} grants")
     for title, counts in (("requests", requests), ("puts", puts)):
         for store in ("control", "group"):
-            rows = [(x[1:], y / analysis_count) for x, y in counts.most_common() if x[0] == store]
+            rows = [(x[1:], y / count) for x, y in counts.most_common() if x[0] == store]
             print(f"{store} {title}: {sum(share for _, share in rows):.3f}")
             for names, share in rows:
                 if share >= 0.003:
