@@ -136,5 +136,5 @@ async def test_an_unavailable_group_fails_only_its_own_writes(control, groups):
         if compute_group_index(name, GROUP_COUNT):
             assert await store.commit([guard], [Put(f"demand/{name}", b"")])
         else:
-            with pytest.raises(StoreUnavailableError):
+            with pytest.raises(StoreUnavailableError, match="data group 0 is unavailable"):
                 await store.commit([guard], [Put(f"demand/{name}", b"")])

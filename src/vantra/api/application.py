@@ -48,6 +48,7 @@ from vantra.api.static_files import add_static_routes
 from vantra.coordinator.owner_requests import ApprovalRequiredError
 from vantra.fleet.visibility import AccessDeniedError
 from vantra.protocol.sweeps import ConflictError
+from vantra.store.group_fences import GroupUnavailableError
 from vantra.store.interface import CompactedError, StoreAccessError, StoreError, StoreFullError
 
 logger = logging.getLogger(__name__)
@@ -241,7 +242,7 @@ def _convert_error(error: Exception, *, has_cursor: bool) -> ApiError:
             return ApiError(410, "snapshot_expired", "the snapshot has expired; restart from the first page")
         case StoreFullError():
             return ApiError(507, "store_full", f"the store is full: {error}")
-        case StoreAccessError():
+        case StoreAccessError() | GroupUnavailableError():
             return ApiError(503, "unavailable", str(error))
         case StoreError() | TimeoutError():
             return ApiError(503, "unavailable", f"the node has no quorum: {error}")

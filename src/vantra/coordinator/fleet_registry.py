@@ -8,6 +8,7 @@ from weakref import WeakValueDictionary
 from vantra.coordinator.audit import AuditLog
 from vantra.coordinator.fleet_requests import FleetRequests
 from vantra.coordinator.fleet_version import FleetVersion
+from vantra.coordinator.scale import LARGE_LOOP_COUNT
 from vantra.coordinator.tasks import Observable, RunBlocking, run_inline
 from vantra.fleet.layered_dict import MIN_LAYERED_SIZE
 from vantra.fleet.model import Fleet
@@ -17,8 +18,8 @@ from vantra.protocol.views import FleetUpdate
 from vantra.store.codec import SkipCorruptRecord
 from vantra.store.fleet_queue import QueueRepository
 from vantra.store.fleet_records import FleetRecord
-from vantra.store.fleets import FLEET_HEAD_KEY, FleetHead, FleetRepository
-from vantra.store.interface import Compare, Store, StoreError
+from vantra.store.fleets import FLEET_HEAD_KEY, FleetHead, FleetRepository, decode_fleet_head
+from vantra.store.interface import Change, Compare, Entry, Store, StoreError
 from vantra.store.mirror import CORRUPT_RETRY_SECONDS, RETRY_SECONDS, follow_prefix
 
 __all__ = ["FleetRegistry", "FleetVersion"]
@@ -59,12 +60,21 @@ class FleetRegistry(Observable[[]]):
             try:
                 with SkipCorruptRecord(FLEET_HEAD_KEY):
                     async with aclosing(follow_prefix(self._store, FLEET_HEAD_KEY)) as updates:
-                        async for _ in updates:
-                            await self.load_current()
+                        async for update in updates:
+                            await self._apply_head(update.changes)
                             self._is_loaded.set()
                 await asyncio.sleep(CORRUPT_RETRY_SECONDS)
             except StoreError:
                 await asyncio.sleep(RETRY_SECONDS)
+
+    async def _apply_head(self, changes: list[Change]) -> None:
+        """Two of a change's three writes only record its reconciliation. A large fleet skips their reads."""
+        if len(self.topology.loops) >= LARGE_LOOP_COUNT and changes and (last := changes[-1]).value:
+            head, guard = decode_fleet_head(Entry(last.key, last.value, last.revision))
+            if head.version == self.version:
+                await self.resolve_head(head, guard)
+                return
+        await self.load_current()
 
     async def prepare_requests(self) -> None:
         """Return once the first change of a large fleet on this worker is as fast as the later ones."""

@@ -11,10 +11,20 @@ store waits for a group.
 """
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
+from typing import Any
 
-from vantra.store.interface import MAX_TRANSACTION_OPERATIONS, Compare, Delete, Put, Store
+from vantra.store.interface import (
+    MAX_TRANSACTION_OPERATIONS,
+    Compare,
+    Delete,
+    Put,
+    Store,
+    StoreUnavailableError,
+)
 from vantra.store.placement import FENCE_PREFIX, is_group_key
+from vantra.store.traffic import REQUEST_METHODS
 
 MAX_CACHED_FENCES = 1024
 
@@ -28,10 +38,35 @@ def _parse_fence_key(key: str) -> Compare:
     return Compare(control_key, int(revision))
 
 
+class GroupUnavailableError(StoreUnavailableError):
+    """One data group has no quorum. The other stores may have one."""
+
+
+class _NamedGroup:
+    """Implements `Store`. Its errors name the group."""
+
+    def __init__(self, store: Store, index: int) -> None:
+        self._store = store
+        self._index = index
+
+    def __getattr__(self, name: str) -> Any:
+        attribute = getattr(self._store, name)
+        return partial(self._send_request, attribute) if name in REQUEST_METHODS else attribute
+
+    async def _send_request(
+        self, method: Callable[..., Awaitable[Any]], *arguments: Any, **options: Any
+    ) -> Any:
+        try:
+            return await method(*arguments, **options)
+        except StoreUnavailableError as error:
+            raise GroupUnavailableError(f"data group {self._index} is unavailable: {error}") from error
+
+
 class FencedGroup:
     """Implements `Store` for a data group. `commit` also accepts compares on keys of `control`."""
 
-    def __init__(self, group: Store, control: Store) -> None:
+    def __init__(self, store: Store, index: int, control: Store) -> None:
+        group: Store = _NamedGroup(store, index)
         self.get, self.get_many, self.get_range = group.get, group.get_many, group.get_range
         self.watch, self.compact = group.watch, group.compact
         self.close, self.open_members = group.close, group.open_members

@@ -95,7 +95,8 @@ def _require_control_prefix(prefix: str) -> None:
 
 def combine_stores(control: Store, groups: Sequence[Store]) -> Store:
     """Return `control` itself if there are no `groups`. Their order determines the placement of keys."""
-    return GroupedStore(control, [FencedGroup(x, control) for x in groups]) if groups else control
+    fenced_groups = [FencedGroup(group, index, control) for index, group in enumerate(groups)]
+    return GroupedStore(control, fenced_groups) if groups else control
 
 
 def wrap_stores(store: Store, wrap: Callable[[Store], Store]) -> Store:

@@ -8,7 +8,7 @@ from typing import Any
 
 from vantra.store.interface import Store
 
-_REQUEST_METHODS = frozenset({"get", "get_many", "get_range", "commit"})
+REQUEST_METHODS = frozenset({"get", "get_many", "get_range", "commit"})
 
 
 class TrafficClass(Enum):
@@ -30,7 +30,7 @@ class ClassifiedStore:
 
     def __getattr__(self, name: str) -> Any:
         attribute = getattr(self._store, name)
-        return partial(self._send_request, attribute) if name in _REQUEST_METHODS else attribute
+        return partial(self._send_request, attribute) if name in REQUEST_METHODS else attribute
 
     async def _send_request(
         self, method: Callable[..., Awaitable[Any]], *arguments: Any, **options: Any
