@@ -62,6 +62,7 @@ def test_rates_hold_at_exactly_min_effect(name):
     check_rates(scenario, StrictSweep(scenario, 0).run_rounds())
 
 
+@pytest.mark.statistics
 def test_pooled_miss_rate_has_not_doubled():
     """About 4.5% are missed. The bound is 3 standard errors above that, and 2.5 below twice as many."""
     results = []
@@ -205,7 +206,8 @@ def test_later_sweep_finds_new_couplings_and_clears_resolved_ones():
     )
 
 
-def test_retried_confirmations_share_one_false_alarm_budget(monkeypatch):
+@pytest.mark.parametrize("fleet_count", [2, pytest.param(6, marks=pytest.mark.statistics)])
+def test_retried_confirmations_share_one_false_alarm_budget(monkeypatch, fleet_count):
     """Screening keeps showing every response, so pairs are retried.
 
     72 pairs are too few for the false alarms to reveal a missing debit, so the levels are summed too.
@@ -217,7 +219,7 @@ def test_retried_confirmations_share_one_false_alarm_budget(monkeypatch):
         return attempts[-1]
 
     monkeypatch.setattr(budget, "start_attempt", record_attempt)
-    for seed in range(6):
+    for seed in range(fleet_count):
         scenario = build_uniform_scenario(SIGNAL_KINDS["periodic_job"], settings, 4, 1, 20, seed)
         with patch.object(budget, "refund_attempt", wraps=budget.refund_attempt) as refund_attempt:
             false_count += sum(x.coupled for x in NullConfirmationSweep(scenario, seed).run_rounds().values())
@@ -225,7 +227,7 @@ def test_retried_confirmations_share_one_false_alarm_budget(monkeypatch):
         assert len(attempts) > 4 * 3
         assert sum(x.initial_level for x in attempts) <= 4 * 3 * 0.05 + refunded
         attempts.clear()
-    assert not exceeds_rate(false_count, 6 * 4 * 3, 0.05)
+    assert not exceeds_rate(false_count, fleet_count * 4 * 3, 0.05)
 
 
 @pytest.mark.parametrize(
