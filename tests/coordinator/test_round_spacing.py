@@ -9,11 +9,11 @@ from tests.coordinator.test_partitions import build_bridge, run_script
 from vantra.coordinator.sweeps.round_writer import RoundWriter
 from vantra.planning.sweeps import round_spacing
 from vantra.planning.sweeps.ledger import (
-    INITIAL_LATE_GRANT_FRACTION,
     RECENT_EXPERIMENT_COUNT,
     RoundUsage,
     SweepLedger,
 )
+from vantra.planning.sweeps.round_spacing import estimate_late_fraction
 from vantra.protocol.records import VoidReason
 from vantra.protocol.rounds import Hold, RoundPlan
 
@@ -69,8 +69,9 @@ def test_round_is_not_delayed_past_its_latest_end(monkeypatch):
 
 def test_late_grants_are_forgotten_after_later_experiments():
     ledger, count = SweepLedger(1), RECENT_EXPERIMENT_COUNT // 4
+    assert [estimate_late_fraction(ledger, x) for x in (1, 41)] == pytest.approx([0, 0.04])
     ledger.add_round(RoundUsage(1, 1, 0.0, count, voids={VoidReason.LATE_GRANT: count // 5}))
-    assert ledger.late_grant_fraction == pytest.approx(0.75 * INITIAL_LATE_GRANT_FRACTION + 0.25 * 0.2)
+    assert estimate_late_fraction(ledger, 1) == pytest.approx(0.05)
     for round_id in range(2, 16):
         ledger.add_round(RoundUsage(round_id, 1, 0.0, count, voids={VoidReason.LATE_PUSH: count}))
-    assert ledger.late_grant_fraction < 0.002
+    assert estimate_late_fraction(ledger, 40) < 0.003

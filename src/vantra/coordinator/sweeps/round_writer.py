@@ -20,7 +20,7 @@ from vantra.planning.sweeps.false_alarm_pool import FalseAlarmPool
 from vantra.planning.sweeps.ledger import DAY_SECONDS, WEEK_SECONDS, LoopUsage, RoundUsage, SweepLedger
 from vantra.planning.sweeps.patch_review import list_forbidden_experiments, review_patch
 from vantra.planning.sweeps.reservations import Reservation, ReservationConflictError, build_reservation
-from vantra.planning.sweeps.round_spacing import find_start_delay
+from vantra.planning.sweeps.round_spacing import estimate_late_fraction, find_start_delay
 from vantra.protocol.rounds import RoundPlan
 from vantra.store.codec import SkipCorruptRecord
 from vantra.store.interface import Compare
@@ -210,7 +210,8 @@ class RoundWriter:
 
     async def _space_round(self, plan: RoundPlan, fleet: FleetVersion, latest_end: float) -> RoundPlan:
         others = [x.index.plan for x in self.list_sweep_rounds() if not x.is_cancelled]
-        delay = find_start_delay(plan, others, fleet.topology, self.ledger.late_grant_fraction)
+        late_fraction = estimate_late_fraction(self.ledger, self._cluster.service_clock.speed)
+        delay = find_start_delay(plan, others, fleet.topology, late_fraction)
         if (seconds := min(delay, latest_end - plan.end)) < 1:
             return plan
         return await self._cluster.run_blocking(shift_round, plan, math.floor(seconds))

@@ -16,8 +16,6 @@ from vantra.protocol.rounds import HeldTime, HoldRole
 from vantra.protocol.sweeps import LoopCost, SweepProgress
 
 RECENT_EXPERIMENT_COUNT = 8000  # The length of a moving average, or about four large rounds.
-# The first rounds are spaced widely, because the agents move to their partitions' nodes at the same time.
-INITIAL_LATE_GRANT_FRACTION = 0.04
 DAY_SECONDS = 24 * 3600.0
 WEEK_SECONDS = 7 * DAY_SECONDS
 
@@ -175,7 +173,7 @@ class SweepLedger:
         self.totals = SweepProgress()
         self.last_hold_end = -math.inf  # Of any loop.
         self.false_alarm_charge = 0.0
-        self.late_grant_fraction = INITIAL_LATE_GRANT_FRACTION  # Of the recent experiments.
+        self.late_grant_fraction = 0.0  # Of the recent experiments.
         self.restored_at = -math.inf  # The pulses before this time are unknown.
         self._unavailable_loops: set[str] = set()
         # By loop id, a flat sequence of (end, held seconds, pulse count).

@@ -5,9 +5,11 @@ interval from its start in which no other starts. The intervals grow while grant
 wastes held time, whereas a later start costs only duration.
 """
 
+import math
 from collections.abc import Iterable
 
 from vantra.fleet.topology import Topology
+from vantra.planning.sweeps.ledger import RECENT_EXPERIMENT_COUNT, SweepLedger
 from vantra.protocol.rounds import RoundPlan
 
 MIN_SPACED_HOLD_COUNT = 1000
@@ -15,6 +17,13 @@ MIN_SPACED_HOLD_COUNT = 1000
 MIN_CYCLE_COUNT = 0.6
 MAX_CYCLE_COUNT = 3.0
 LATE_FRACTION_PER_CYCLE = 0.03  # Of the recent experiments. Each such fraction adds one cycle.
+# Assumed for a sweep's first rounds, times the clock's speed, by which the time for a grant shrinks.
+INITIAL_LATE_FRACTION = 0.001
+
+
+def estimate_late_fraction(ledger: SweepLedger, clock_speed: float) -> float:
+    initial_weight = math.exp(-ledger.totals.experiment_count / RECENT_EXPERIMENT_COUNT)
+    return ledger.late_grant_fraction + initial_weight * INITIAL_LATE_FRACTION * (clock_speed - 1)
 
 
 def find_start_delay(
