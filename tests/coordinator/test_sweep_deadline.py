@@ -205,14 +205,14 @@ def test_estimate_of_a_retest_is_a_part_of_the_last_sweep():
 
     @harness.run_script
     async def run_test():
-        bound = await harness.call_service("sweeps.estimate_sweep", None, None)
+        bound = await harness.call_service("estimates.estimate_sweep", None, None)
         sweep = await harness.finish_sweep()
         assert bound.based_on_sweep_id is None and 0 < bound.held_loop_hours < sweep.progress.held_loop_hours
-        full = await harness.call_service("sweeps.estimate_sweep", None, DAY)
+        full = await harness.call_service("estimates.estimate_sweep", None, DAY)
         assert (full.pair_count, full.based_on_sweep_id, full.deadline_hours) == (20, sweep.id, 24)
         assert full.held_loop_hours == pytest.approx(sweep.progress.held_loop_hours)
         scope = PairScope(loops=("c",))
-        estimate = await harness.call_service("sweeps.estimate_sweep", scope, None)
+        estimate = await harness.call_service("estimates.estimate_sweep", scope, None)
         retest = await harness.finish_sweep(await harness.call_service("sweeps.retest_pairs", scope))
         assert estimate.pair_count == 8
         assert 1 / 2 < estimate.held_loop_hours / retest.progress.held_loop_hours < 2

@@ -29,7 +29,7 @@ def test_peak_gets_a_limit_below_it_that_the_tuner_follows():
 
     @harness.run_script
     async def run_test():
-        plan = await harness.send_request(lambda node: node.diagnoses.plan_diagnosis(DiagnosisRequest()))
+        plan = await harness.send_request(lambda node: node.estimates.plan_diagnosis(DiagnosisRequest()))
         progress = (await harness.run_diagnosis()).progress
         assert (progress.coupled_count, progress.undecided_count, progress.open_count) == (2, 0, 0)
         assert 0.4 < progress.held_loop_hours / plan.held_loop_hours < 2.5
@@ -196,7 +196,7 @@ def test_cancelled_diagnosis_reports_no_pair_as_harmless():
     harness = Harness()
 
     async def list_states():
-        rows, pairs = await harness.send_request(lambda node: node.diagnoses.load_harms())
+        rows, pairs, _ = await harness.send_request(lambda node: node.diagnoses.load_harms())
         assert all(row.harmful_share > 0.5 and not row.is_complete for row in rows)
         return [(x.receiver, "incomplete") for x in rows] + [(x.receiver, x.reason) for x in pairs]
 

@@ -34,7 +34,9 @@ async def test_incomplete_limit_is_not_called_unknown(server, page):
     operation, _ = await repository.load_operation("sender")
     await repository.save_operation(replace(operation, harms=operation.harms[:1]), [], [])
     main = await open_page(page, server, "limits")
-    await expect(main).to_contain_text("The limits may be too wide for 1 harmful coupling")
+    await expect(main).to_contain_text(
+        "The diagnosis of 1 coupling is incomplete, so the limits may be too wide"
+    )
     await expect(main).not_to_contain_text("No limit is known")
 
 

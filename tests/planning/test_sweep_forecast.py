@@ -16,12 +16,11 @@ def measure_workload(loops, **settings):
     return topology, WorkloadModel(topology).measure_workload(demands)
 
 
-@pytest.mark.parametrize(("open_count", "expected_held_seconds"), [(999, 1.0), (500, 100.0)])
-def test_held_time_is_extrapolated_only_from_more_than_a_few_verdicts(open_count, expected_held_seconds):
+@pytest.mark.parametrize("open_count", [999, 500])
+def test_forecast_of_a_diagnosis_is_its_workload_however_many_pairs_are_closed(open_count):
     effort = ComponentEffort(open_count, held_seconds=100.0, peak_open_count=1000)
-    workload = Workload(open_count, {"a": 1.0}, 1.0, [])
-    forecast = forecast_completion(workload, effort, 10.0, DurationBounds(5.0, 7.0, 0.0), None)
-    assert forecast == (7.0, pytest.approx(expected_held_seconds))
+    workload = Workload(open_count, {"a": 1.0, "b": 2.0}, 4.0, [])
+    assert forecast_completion(workload, effort, 10.0, DurationBounds(5.0, 7.0, 0.0), None) == (4.0, 3.0)
 
 
 def test_senders_of_a_resource_take_turns_and_its_receivers_share_their_pulses():

@@ -72,7 +72,7 @@ async def test_retest_dialog_shows_the_cost_and_sets_the_deadline_and_hours(serv
     await open_route(page, server, "resource?id=chw-0")
     await page.get_by_role("button", name="Retest resource").click()
     dialog = page.get_by_role("dialog")
-    await expect(dialog.get_by_role("status")).to_contain_text("Cost of 12 pairs: at least")
+    await expect(dialog.get_by_role("status")).to_contain_text("Cost of 12 pairs: about")
     await dialog.get_by_label("Deadline in hours").fill("0.001")
     await expect(dialog).to_contain_text("That exceeds the deadline")
     await dialog.get_by_label("Deadline in hours").fill("12")

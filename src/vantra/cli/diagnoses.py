@@ -16,7 +16,7 @@ from vantra.cli.diagnosis_output import (
     print_unmeasured_page,
 )
 from vantra.cli.errors import CommandError
-from vantra.cli.sweeps import WaitOption, report_start
+from vantra.cli.sweeps import DryRunOption, WaitOption, report_start
 
 
 class LimitFormat(StrEnum):
@@ -70,7 +70,7 @@ async def start_diagnosis(
     is_incremental: Annotated[
         bool, typer.Option("--incremental", help="Skip the senders whose diagnosis is current.")
     ] = False,
-    is_dry_run: Annotated[bool, typer.Option("--dry-run", help="Only show the cost.")] = False,
+    is_dry_run: DryRunOption = False,
     is_confirmed: Annotated[bool, typer.Option("--yes", help="Start without asking.")] = False,
     wait: WaitOption = False,
 ) -> None:

@@ -1,13 +1,15 @@
 """Diagnoses, limits and harms as text."""
 
+import sys
 from collections.abc import Sequence
 from typing import Any
 
+from vantra.cli.estimate_output import format_estimated_hours, print_limiting_reasons
 from vantra.cli.output import (
+    format_duration,
     format_sample,
     format_setpoints,
     format_time,
-    format_value,
     print_fields,
     print_table,
 )
@@ -39,12 +41,13 @@ def print_plan(plan: Row) -> None:
     print_table(("sender", "pushes within", "receivers", "also held"), rows)
     if len(senders) > len(rows):
         print(f"{len(rows)} of {len(senders)} senders; --dry-run --json lists all.")
-    hours = float(f"{plan['held_loop_hours']:.2g}")
+    duration = f", in about {format_duration(3600 * hours)}" if (hours := plan.get("duration_hours")) else ""
     print(
-        f"\nExpected cost: {format_value(hours)} held loop-hours on "
-        f"{plan['held_loop_count']} loops, and {plan['pulse_count']} pulses.",
-        flush=True,
+        f"\nExpected cost: {format_estimated_hours(plan['held_loop_hours'])} held loop-hours on "
+        f"{plan['held_loop_count']} loops, and {plan['pulse_count']} pulses{duration}."
     )
+    print_limiting_reasons(plan)
+    sys.stdout.flush()
 
 
 def print_limits(limits: Sequence[Row]) -> None:
@@ -73,6 +76,8 @@ def print_harm_page(page: Row) -> None:
     if counts := page.get("unmeasured_counts"):
         details = ", ".join(f"{count} {_UNMEASURED_REASONS[reason]}" for reason, count in counts.items())
         print(f"Harmful couplings of unknown harm: {details}. --unmeasured lists them.")
+    if count := page.get("incomplete_count"):
+        print(f"Couplings whose diagnosis is incomplete: {count}. Their harm may be larger.")
 
 
 def _print_totals(harms: Sequence[Row]) -> None:

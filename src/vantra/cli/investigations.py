@@ -7,6 +7,7 @@ import typer
 
 from vantra.cli.connection import Session, connect_command
 from vantra.cli.errors import CommandError
+from vantra.cli.estimate_output import print_investigation_plan
 from vantra.cli.investigation_output import (
     print_findings,
     print_investigation,
@@ -14,6 +15,7 @@ from vantra.cli.investigation_output import (
     print_progress,
     print_ranking,
 )
+from vantra.cli.sweeps import DryRunOption
 
 POLL_SECONDS = 1.0
 _FINISHED_STATES = ("completed", "cancelled")
@@ -71,9 +73,14 @@ async def start_investigation(
         ),
     ] = None,
     is_detached: Annotated[bool, typer.Option("--detach", help="Return at once.")] = False,
+    is_dry_run: DryRunOption = False,
 ) -> None:
     """Find which neighbor is harming a loop now. It holds them in turn, and may push a suspect."""
     request = {"loop": loop, "channel": channel, "senders": senders or []}
+    if is_dry_run:
+        plan = await session.client.post("/v1/investigations/plan", request)
+        session.print_result(plan, print_investigation_plan)
+        return
     investigation = await session.client.post("/v1/investigations", request)
     if is_detached:
         session.print_result(investigation, print_investigation)

@@ -49,7 +49,7 @@ def print_suspects(page: Document) -> None:
             x["receiver"],
             x["channel"],
             _format_estimate(x),
-            _format_impact(x),
+            _format_impact(x) + _format_earlier_harm(x.get("earlier_harm")),
             x["reason"] or "being measured",
         )
         for x in page["items"]
@@ -59,6 +59,14 @@ def print_suspects(page: Document) -> None:
     headers = ("sender", "push", "receiver", "channel", "estimate", "impact", "state")
     print_table(headers, rows, "No pair without a verdict looks coupled so far.")
     print_page_footer(page)
+
+
+def _format_earlier_harm(harm: Document | None) -> str:
+    if harm is None:
+        return ""
+    return (
+        f"; harmful in sweep {harm['sweep_id']}: {harm['channel']} {_format_change(harm | {'percent': None})}"
+    )
 
 
 def print_coverage(coverage: Document) -> None:
@@ -235,6 +243,12 @@ def print_history(page: Document) -> None:
     print_page_footer(page)
 
 
+def _get_effect_rank(effect: Document) -> tuple[int, float]:
+    """Order the harmful effects, those without a goal and the helpful ones, each by relative size."""
+    scale = max(abs(effect["baseline"]), effect["effect_error"]) or 1.0
+    return (True, None, False).index(effect["harmful"]), -abs(effect["effect"]) / scale
+
+
 def _print_coupling_table(verdicts: list[Document], empty_message: str) -> None:
     """Print one row per effect."""
     headers = ["sender", "push", "receiver", "channel", "change", "impact", "sweep"]
@@ -252,7 +266,7 @@ def _print_coupling_table(verdicts: list[Document], empty_message: str) -> None:
             _format_path(verdict),
         )[: len(headers)]
         for verdict in verdicts
-        for effect in sorted(verdict["effects"], key=lambda effect: effect["harmful"] is False)
+        for effect in sorted(verdict["effects"], key=_get_effect_rank)
     )
     print_table(headers, rows, empty_message)
 

@@ -1,5 +1,7 @@
 """`vantra plan`: estimate a sweep, and export its bounds for a change review."""
 
+import math
+import sys
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -10,7 +12,7 @@ from vantra.cli.errors import CommandError
 
 if TYPE_CHECKING:
     from vantra.fleet.topology import Topology
-    from vantra.protocol.sweeps import MeasuredSweep, SweepPlan
+    from vantra.protocol.sweeps import HoldBudgets, MeasuredSweep, SweepCost, SweepPlan
 
 _MAX_LISTED_ITEMS = 10
 
@@ -32,7 +34,8 @@ def plan_sweep(
     from_cluster: Annotated[
         bool,
         typer.Option(
-            "--from-cluster", help="Build on the last sweep of the cluster that operator.env names."
+            "--from-cluster",
+            help="Build on the last sweep and the budgets of the cluster that operator.env names.",
         ),
     ] = False,
     previous_directory: Annotated[
@@ -47,7 +50,9 @@ def plan_sweep(
 
     from vantra.fleet.loading import load_fleet
     from vantra.fleet.topology import Topology
+    from vantra.planning.costs.budgets import limit_cost
     from vantra.planning.sweeps.review import build_sweep_plan
+    from vantra.protocol.sweeps import HoldBudgets
     from vantra.simulation.dry_run import estimate_sweep
 
     if from_cluster and previous_directory:
@@ -58,38 +63,79 @@ def plan_sweep(
             raise CommandError(f"--output is {output_path}: must not be the fleet file")
         if not force:
             raise CommandError(f"{output_path} exists; choose another --output or pass --force")
-    previous = None
-    if from_cluster or previous_directory:
-        previous = asyncio.run(_load_measured_sweep(previous_directory))
-    plan = build_sweep_plan(topology, estimate_sweep(topology, previous))
+    previous, budgets = None, HoldBudgets()
+    if from_cluster:
+        previous, budgets = asyncio.run(_load_cluster_history())
+    elif previous_directory:
+        previous = asyncio.run(_load_simulated_sweep(previous_directory))
+    cost = estimate_sweep(topology, previous)
+    plan = build_sweep_plan(topology, limit_cost(cost, budgets, False).cost, cost)
     document = msgspec.json.format(msgspec.json.encode(plan))
     if output_path:
         output_path.write_bytes(fit_size_limit(document, "plan"))
     print(document.decode() if as_json else "\n".join(_format_summary(plan, topology, previous)))
+    for line in _list_budget_warnings(cost, budgets):
+        print(f"warning: {line}", file=sys.stderr)
     if plan.problems:
         problems = "".join(f"\n  {problem}" for problem in _shorten_list(plan.problems))
         raise CommandError(f"these settings cannot work:{problems}")
 
 
-async def _load_measured_sweep(run_directory: Path | None) -> "MeasuredSweep":
-    """Read the simulation in `run_directory`, or else the cluster that the environment names."""
-    import msgspec
-
-    from vantra.api.client import ApiClient
-    from vantra.api.errors import ApiError
-    from vantra.protocol.sweeps import MeasuredSweep
+async def _load_simulated_sweep(run_directory: Path) -> "MeasuredSweep":
     from vantra.simulation.virtual.snapshot import load_snapshot, restore_snapshot
     from vantra.store.memory import MemoryStore
     from vantra.store.sweeps import SweepRepository
 
     try:
-        if run_directory:
-            await restore_snapshot(load_snapshot(run_directory), store := MemoryStore())
-            return await SweepRepository(store).load_measured_sweep()
+        await restore_snapshot(load_snapshot(run_directory), store := MemoryStore())
+        return await SweepRepository(store).load_measured_sweep()
+    except (LookupError, ValueError) as error:
+        raise CommandError(f"--previous: {error}") from None
+
+
+async def _load_cluster_history() -> tuple["MeasuredSweep | None", "HoldBudgets"]:
+    """Under a small budget, no sweep may ever decide enough pairs to record its cost."""
+    import msgspec
+
+    from vantra.api.client import ApiClient
+    from vantra.api.errors import ApiError
+    from vantra.protocol.sweeps import HoldBudgets, MeasuredSweep
+
+    budgets = HoldBudgets()
+    try:
         async with ApiClient() as client:
-            return msgspec.convert(await client.get("/v1/sweeps/cost"), MeasuredSweep)
-    except (ApiError, LookupError, ValueError) as error:
-        raise CommandError(f"{'--previous' if run_directory else '--from-cluster'}: {error}") from None
+            budgets = msgspec.convert(await client.get("/v1/sweeps/budgets"), HoldBudgets)
+            return msgspec.convert(await client.get("/v1/sweeps/cost"), MeasuredSweep), budgets
+    except (ApiError, ValueError) as error:
+        if isinstance(error, ApiError) and error.status == 404 and budgets != HoldBudgets():
+            return None, budgets
+        raise CommandError(f"--from-cluster: {error}") from None
+
+
+def _list_budget_warnings(cost: "SweepCost", budgets: "HoldBudgets") -> list[str]:
+    from vantra.planning.costs.budgets import limit_cost
+
+    weekly, current = (
+        limit_cost(cost, budgets, counts_used_seconds) for counts_used_seconds in (False, True)
+    )
+    warnings = []
+    if loop_ids := weekly.limited_loops:
+        seconds, limited_seconds = (x.loops[loop_ids[0]].held_seconds for x in (cost, weekly.cost))
+        count = (
+            f"about {math.ceil(seconds / limited_seconds)} weekly sweeps" if limited_seconds else "a budget"
+        )
+        warnings.append(
+            f"the hold budgets allow {weekly.fraction:.0%} of the held time, so pairs will stay undecided. "
+            f"The plan has the cost of that part. {len(loop_ids):,} of the loops need more, such as "
+            f"{loop_ids[0]}: {_format_hours(seconds / 3600)} hours, of which a sweep may use "
+            f"{_format_hours(limited_seconds / 3600)}. A complete map takes {count}."
+        )
+    if current.fraction < weekly.fraction:
+        warnings.append(
+            f"recent holds have used the hold budgets of {len(current.limited_loops):,} of the loops, "
+            f"so a sweep that starts now gets {current.fraction:.0%} of the held time that it needs."
+        )
+    return warnings
 
 
 def _format_summary(plan: "SweepPlan", topology: "Topology", previous: "MeasuredSweep | None") -> list[str]:

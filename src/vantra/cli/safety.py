@@ -1,6 +1,7 @@
 """`vantra stop`, `vantra stops`, `vantra quarantine`, `vantra amplitude` and `vantra audit`."""
 
 import secrets
+import sys
 from contextlib import suppress
 from http import HTTPStatus
 from pathlib import Path
@@ -11,6 +12,7 @@ import typer
 from vantra.cli.connection import Session, connect_command
 from vantra.cli.errors import CommandError
 from vantra.cli.output import (
+    escape_text,
     format_duration,
     format_sample,
     format_setpoints,
@@ -194,8 +196,19 @@ def _print_stops(statuses: list[dict[str, Any]]) -> None:
 
 async def release_stop(session: Session, stop_id: Annotated[str, typer.Argument(metavar="ID")]) -> None:
     """End an emergency stop."""
+    from vantra.api.errors import ApiError
+
     result = await session.client.post("/v1/stops/release", {"id": stop_id})
     session.print_result(result, lambda _: print(f"Released emergency stop {stop_id}."))
+    with suppress(ApiError):  # The stop is released, so the command must succeed.
+        for status in await session.client.get("/v1/stops"):
+            if (stop := status["stop"])["id"] != stop_id:
+                scope = (
+                    ", ".join(() if status["unknown_resources"] else stop["resources"]) or "the whole fleet"
+                )
+                print(
+                    escape_text(f"warning: stop {stop['id']} is still in force on {scope}"), file=sys.stderr
+                )
 
 
 async def list_quarantines(session: Session) -> None:

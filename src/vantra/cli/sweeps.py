@@ -10,6 +10,7 @@ import typer
 
 from vantra.cli.connection import Session, connect_command
 from vantra.cli.errors import CommandError
+from vantra.cli.estimate_output import print_sweep_estimate
 from vantra.cli.fleet import print_pending_changes, print_proposals
 from vantra.cli.held_time import print_held_hours
 from vantra.cli.output import (
@@ -21,10 +22,14 @@ from vantra.cli.output import (
     print_table,
 )
 from vantra.cli.schedule import parse_measurement_hours
+from vantra.cli.sweep_results import has_no_result, require_result
 
 _POLL_SECONDS = 1.0
 
-WaitOption = Annotated[bool, typer.Option("--wait", help="Wait for the end; fail if it is cancelled.")]
+WaitOption = Annotated[
+    bool, typer.Option("--wait", help="Wait for the end; fail if it is cancelled or has no result.")
+]
+DryRunOption = Annotated[bool, typer.Option("--dry-run", help="Only show the cost.")]
 DeadlineOption = Annotated[
     float | None,
     typer.Option(
@@ -165,13 +170,19 @@ def _get_kind(sweep: dict[str, Any]) -> str:
 def _format_pair_counts(sweep: dict[str, Any]) -> str:
     progress = sweep["progress"]
     if sweep.get("diagnosis"):
-        return "{coupled_count} diagnosed, {undecided_count} incomplete, {open_count} open".format(**progress)
+        text = "{coupled_count} diagnosed, {undecided_count} incomplete, {open_count} open".format(**progress)
+        hours, remaining_hours = progress["held_loop_hours"], progress.get("remaining_held_loop_hours")
+        if remaining_hours and not sweep["finished_at"]:
+            text += f"; about {math.floor(100 * hours / (hours + remaining_hours))}% of the held time is done"
+        return text
     text = ", ".join(f"{progress[f'{x}_count']} {x}" for x in ("coupled", "uncoupled", "undecided", "open"))
     return f"{text}, {count} not measured" if (count := progress.get("not_measured_count")) else text
 
 
 def _format_state(sweep: dict[str, Any]) -> str:
     progress = sweep["progress"]
+    if has_no_result(sweep) and sweep.get("outcome") != "unfinished":
+        return "completed without a result"
     if sweep["state"] != "running" or not progress.get("is_stopped"):
         return str(sweep.get("outcome") or sweep["state"])
     if resources := progress.get("stopped_resources"):
@@ -204,12 +215,16 @@ async def start_sweep(
     deadline_hours: DeadlineOption = None,
     measurement_hours: HoursOption = None,
     wait: WaitOption = False,
+    is_dry_run: DryRunOption = False,
 ) -> None:
     """Start a sweep of the whole fleet. It moves setpoints."""
     from vantra.documents.loading import load_document
     from vantra.protocol.sweeps import SweepPlan
 
     timing = _build_timing(deadline_hours, measurement_hours)
+    if is_dry_run:
+        session.print_result(await session.client.post("/v1/sweeps/estimate", timing), print_sweep_estimate)
+        return
     body = {"plan": load_document(plan_path, SweepPlan, "plan") if plan_path else None, **timing}
     await report_start(session, await session.client.post("/v1/sweeps", body), wait)
 
@@ -239,6 +254,7 @@ async def retest_pairs(
     deadline_hours: DeadlineOption = None,
     measurement_hours: HoursOption = None,
     wait: WaitOption = False,
+    is_dry_run: DryRunOption = False,
 ) -> None:
     """Measure some pairs again. It moves setpoints."""
     if not (loops or resources or pairs):
@@ -247,31 +263,45 @@ async def retest_pairs(
         if pair.count(":") != 1:
             raise CommandError(f"--pair must have the form SENDER:RECEIVER, got {pair!r}", 2)
     scope = {"loops": loops or [], "resources": resources or [], "pairs": [x.split(":") for x in pairs or ()]}
-    body = {**scope, **_build_timing(deadline_hours, measurement_hours)}
-    await report_start(session, await session.client.post("/v1/sweeps/retest", body), wait)
+    timing = _build_timing(deadline_hours, measurement_hours)
+    if is_dry_run:
+        estimate = await session.client.post("/v1/sweeps/estimate", {"scope": scope, **timing})
+        session.print_result(estimate, print_sweep_estimate)
+        return
+    await report_start(session, await session.client.post("/v1/sweeps/retest", scope | timing), wait, scope)
 
 
-async def report_start(session: Session, sweep: dict[str, Any], wait: bool) -> None:
+async def report_start(
+    session: Session, sweep: dict[str, Any], wait: bool, scope: dict[str, Any] | None = None
+) -> None:
+    """`scope` is that of a retest."""
     from vantra.api.errors import ApiError
 
     if wait:
-        await show_sweep(session, sweep["id"], wait=True)
+        await _follow_sweep(session, sweep, scope)
         return
     session.print_result(sweep, _print_state)
     with suppress(ApiError):  # The sweep has started, so the command must succeed.
-        for line in await _fetch_warnings(session):
+        for line in await _fetch_warnings(session, sweep):
             print(line, file=sys.stderr)
 
 
-async def _fetch_warnings(session: Session) -> list[str]:
-    """Return a line for each condition that blocks experiments while a sweep's state is `running`."""
+async def _fetch_warnings(session: Session, sweep: dict[str, Any]) -> list[str]:
+    """Return a line for each condition that blocks the experiments of an unfinished `sweep`."""
+    if sweep["state"] == "paused":
+        return [f"warning: nothing is measured until you run `vantra sweep resume {sweep['id']}`"]
     status = await session.client.get("/v1/status")
+    diagnosis_id = (status.get("side_diagnosis") or {}).get("id")
     conditions = {
         "offline loops: {} (`vantra fleet loops --offline`)": status["loop_count"]
         - status["online_loop_count"],
         "emergency stops: {} (`vantra stops list`)": status["stop_count"],
         "quarantines: {} (`vantra quarantine list`)": status["quarantine_count"],
         "a blackout until {} (`vantra schedule show`)": format_time(status["blackout_until"]),
+        "diagnosis {}, on its resources (`vantra status`)": diagnosis_id != sweep["id"] and diagnosis_id,
+        "hold budgets: {} loops (`vantra schedule show`)": sweep["progress"]["waiting_for"].get(
+            "hold_budget"
+        ),
     }
     return [
         f"warning: experiments are blocked by {text.format(value)}"
@@ -284,18 +314,23 @@ async def show_sweep(
     session: Session, sweep_id: Annotated[int, typer.Argument(metavar="ID", min=1)], wait: WaitOption = False
 ) -> None:
     """Show one sweep's progress and cost."""
-    import asyncio
-
     sweep = await session.client.get("/v1/sweep", id=sweep_id)
     if wait:
-        try:
-            sweep = await _wait_until_finished(session, sweep)
-        except asyncio.CancelledError:  # Ctrl-C.
-            print(f"\nSweep {sweep_id} continues. To end it: vantra sweep cancel {sweep_id}", file=sys.stderr)
-            raise
+        await _follow_sweep(session, sweep, None)
+    else:
+        session.print_result(sweep, _print_sweep)
+
+
+async def _follow_sweep(session: Session, sweep: dict[str, Any], scope: dict[str, Any] | None) -> None:
+    import asyncio
+
+    try:
+        sweep = await _wait_until_finished(session, sweep)
+    except asyncio.CancelledError:  # Ctrl-C.
+        print("\nSweep {id} continues. To end it: vantra sweep cancel {id}".format(**sweep), file=sys.stderr)
+        raise
     session.print_result(sweep, _print_sweep)
-    if wait and sweep["state"] != "completed":
-        raise CommandError(f"sweep {sweep_id} was {sweep['state']}")
+    await require_result(session, sweep, scope)
 
 
 async def _wait_until_finished(session: Session, sweep: dict[str, Any]) -> dict[str, Any]:
@@ -309,8 +344,8 @@ async def _wait_until_finished(session: Session, sweep: dict[str, Any]) -> dict[
         try:
             sweep = await session.client.get("/v1/sweep", id=sweep["id"])
             line = f"Sweep {sweep['id']} is {_format_state(sweep)}: {_format_pair_counts(sweep)}"
-            if sweep["state"] == "running":
-                line = "\n".join([escape_text(line), *await _fetch_warnings(session)])
+            if sweep["state"] in ("running", "paused"):
+                line = "\n".join([escape_text(line), *await _fetch_warnings(session, sweep)])
                 if warning := sweep["progress"].get("deadline_warning"):
                     line += f"\nwarning: {escape_text(warning['message'])}"
         except ApiError as error:

@@ -14,8 +14,10 @@ from vantra.coordinator.analysis.observations import ObservationRouter
 from vantra.coordinator.analysis.outcomes import Outcomes
 from vantra.coordinator.analysis.process import AnalysisProcess
 from vantra.coordinator.audit import AuditedStore, AuditLog
+from vantra.coordinator.costs.estimates import EstimateService
 from vantra.coordinator.costs.hold_history import HoldHistory
 from vantra.coordinator.costs.objectives import ObjectiveCostService
+from vantra.coordinator.costs.start_conditions import StartConditionReader
 from vantra.coordinator.diagnosis.recommendations import Recommendations
 from vantra.coordinator.diagnosis.service import DiagnosisService
 from vantra.coordinator.diagnosis.work import DiagnosisWork
@@ -185,6 +187,19 @@ class Coordinator:
         self.priority_claims = PriorityClaims(store)
         self.investigations = InvestigationService(
             store, self.fleets, self.maps, self.presence, service_clock, self.audit
+        )
+        conditions = StartConditionReader(
+            hold_history, self.rounds, self.presence, self.amplitudes, service_clock, run_blocking
+        )
+        self.estimates = EstimateService(
+            self.fleets,
+            self.sweeps,
+            self.diagnoses,
+            self.investigations,
+            self.receivers,
+            conditions,
+            service_clock,
+            run_blocking,
         )
         self.faults = LoopFaults(store, self.presence, service_clock, timing)
         self._incarnations = Incarnations(observation_store, self.presence, service_clock, self.tasks, timing)

@@ -1,8 +1,10 @@
-"""What holds have cost in each loop's own objective. Sizes are in the channel's unit."""
+"""What holds have cost in each loop's own objective, and what an investigation would cost."""
 
 from typing import Literal
 
 import msgspec
+
+from vantra.protocol.verdicts import UndecidedReason
 
 COST_WINDOW_HOURS = 7 * 24  # As for hold budgets.
 
@@ -10,7 +12,8 @@ COST_WINDOW_HOURS = 7 * 24  # As for hold budgets.
 class ObjectiveCost(msgspec.Struct, frozen=True):
     """One channel with a goal, of one loop or of all of an owner's loops that have its id, unit and goal.
 
-    A positive cost or harm is against the goal. A total is a mean times its hours, summed over the loops.
+    A positive cost or harm is against the goal, and in the channel's unit. A total is a mean times its hours,
+    summed over the loops.
     """
 
     channel: str
@@ -49,3 +52,17 @@ class OwnerCosts(msgspec.Struct, frozen=True):
     held_hours: float
     channels: tuple[ObjectiveCost, ...]
     unmeasured_harm_count: int
+
+
+class InvestigationPlan(msgspec.Struct, frozen=True):
+    """The expected cost of an investigation. Durations include the rests, and no blackouts."""
+
+    neighbor_count: int
+    first_ranking_hours: float | None  # None if the limits allow no round.
+    # If the first search shows one cause of 10 noise units, and its first test confirms it.
+    cause_held_loop_hours: float
+    cause_hours: float
+    # If no search shows any.
+    no_cause_held_loop_hours: float
+    no_cause_hours: float
+    limiting_reasons: tuple[UndecidedReason, ...]  # They keep some neighbor, or the loop, from being held.

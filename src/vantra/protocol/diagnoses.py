@@ -9,7 +9,7 @@ from typing import Literal
 
 import msgspec
 
-from vantra.protocol.verdicts import Verdict
+from vantra.protocol.verdicts import UndecidedReason, Verdict
 
 # The `round_id` of the trial reports that answer a `Recommendation`. No round has this id.
 OPERATION_ROUND_ID = 0
@@ -75,6 +75,8 @@ class DiagnosisPlan(msgspec.Struct, frozen=True):
     held_loop_hours: float
     pulse_count: int
     senders: tuple[SenderPlan, ...]
+    duration_hours: float = 0.0  # With rests, and without blackouts.
+    limiting_reasons: tuple[UndecidedReason, ...] = ()  # The cost covers only what these limits allow.
 
 
 class CurvePoint(msgspec.Struct, frozen=True, gc=False):

@@ -126,11 +126,23 @@ class SweepEstimate(msgspec.Struct, frozen=True):
     held_loop_hours: float
     sweep_hours: float  # Without blackouts.
     deadline_hours: float
-    # The full sweep whose cost is extrapolated. Without one, both estimates are lower bounds.
+    # The last full sweep. Without one, an extrapolation is a lower bound, and a dry run assumes the plant.
     based_on_sweep_id: int | None
     # With the blackouts and measurement hours. None if the end is over 400 of their windows away.
     calendar_hours: float | None = None
     has_full_window: bool = True  # Some window between them fits `max_hold_seconds`.
+    round_count: int | None = None  # Of a dry run. None if the cost is extrapolated.
+    unfinished_count: int | None = None  # Of a dry run, the pairs that the limits leave without a verdict.
+    limiting_reasons: tuple[UndecidedReason, ...] = ()  # The cost covers only what these limits allow.
+    delay: str | None = None  # What a retest would wait for, which its duration lacks. For an operator.
+
+
+class HoldBudgets(msgspec.Struct, frozen=True):
+    """What a sweep may use of each loop's weekly hold budget, which is all but the incident reserve."""
+
+    default_seconds: float | None = None  # None for no limit.
+    loop_seconds: dict[str, float] = {}
+    used_seconds: dict[str, float] = {}  # By the holds whose expiry a sweep would not wait for.
 
 
 class MeasuredSweep(msgspec.Struct, frozen=True):
@@ -216,6 +228,7 @@ class SweepProgress(msgspec.Struct, frozen=True):
     awaited_time: float | None = None  # The earliest time of day for which a component waits.
     stopped_resources: tuple[str, ...] = ()  # If `is_stopped`: the first few, or none for the whole fleet.
     held_hours_by_rule: HeldTime = msgspec.field(default_factory=dict)  # It adds up to `held_loop_hours`.
+    incomplete_reasons: tuple[str, ...] = ()  # Of a diagnosis, as in `Diagnosis.incomplete_receivers`.
 
 
 class Sweep(msgspec.Struct, frozen=True):

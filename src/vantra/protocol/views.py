@@ -178,6 +178,17 @@ class VerdictView(VerdictFields, frozen=True, gc=False):
     covered_hours: list[tuple[int, int]]  # The whole hours of the day, in UTC, that `evidence_spans` touch.
 
 
+class EarlierHarm(msgspec.Struct, frozen=True, gc=False):
+    """The largest harmful effect in a pair's saved verdict. The fields are as in `EffectView`."""
+
+    sweep_id: int
+    channel: str
+    moment: Literal["mean", "variance"]
+    effect: float
+    unit: str
+    horizon_seconds: float | None
+
+
 class EstimateView(msgspec.Struct, frozen=True, gc=False):
     """What the readings show so far of a pair's least cleared test. It is no verdict."""
 
@@ -199,6 +210,7 @@ class EstimateView(msgspec.Struct, frozen=True, gc=False):
     neutral_values: dict[str, float]
     open_rules: tuple[str, ...]  # The rules that keep the pair from a verdict, such as `raw_readings`.
     horizon_seconds: float | None = None  # As in `EffectRow`.
+    earlier_harm: EarlierHarm | None = None  # The estimate may be of another push, which helps.
 
 
 class PairSummary(msgspec.Struct, frozen=True, gc=False):

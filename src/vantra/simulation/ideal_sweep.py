@@ -10,6 +10,8 @@ import random
 from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 
+from msgspec.structs import replace
+
 from vantra.detection.analysis import HoldContext, analyze_hold
 from vantra.detection.receiver import apply_lag_policies, open_pairs, summarize_demand
 from vantra.experiment.round_index import RoundIndex
@@ -35,9 +37,12 @@ class IdealSweep:
     # and never wait, which is equivalent only because they do not react.
     can_align = False
 
-    def __init__(self, scenario: Scenario, seed: int) -> None:
-        self.topology = Topology(scenario.fleet)
-        self.plant = Plant(scenario, seed)
+    def __init__(
+        self, scenario: Scenario, seed: int, topology: Topology | None = None, start_time: float = 0.0
+    ) -> None:
+        """`topology` is that of the scenario's fleet as a part of a larger one."""
+        self.topology = topology or Topology(scenario.fleet)
+        self.plant = Plant(scenario, seed, start_time=start_time)
         self.states: dict[str, ReceiverState] = {}
         self.constraints = dict.fromkeys(scenario.plant.unavailable_loops, LoopConstraint(is_available=False))
         self.silent_loops = {
@@ -51,7 +56,7 @@ class IdealSweep:
         self._rng = random.Random(seed)
         self._tokens = itertools.count(1)
         self._sweep_id = self._round_id = 0
-        self.time = 0.0
+        self.time = self._start_time = start_time
         self.start_sweep()
 
     def start_sweep(self) -> None:
@@ -187,7 +192,7 @@ class IdealSweep:
             for name, value in self.plant.read_parameters(loop_id, time).items():
                 log.positions[name].append(compute_position(loop.parameters[name], value))
 
-        origin = self._hold_ends.get(loop_id, self.plant.get_trial_offset(loop_id))
+        origin = self._hold_ends.get(loop_id, self._start_time + self.plant.get_trial_offset(loop_id))
         starts = list_trial_starts(origin, self.time, hold.start if hold else end)
         starts += [hold.start, *list_trial_starts(hold.end, hold.end, end)] if hold else []
         events += ((time + 1e-6, record_trial) for time in starts)
@@ -195,8 +200,8 @@ class IdealSweep:
 
     def _schedule_experiment(self, experiment: Experiment, hold: Observation, events: list[_Event]) -> Lease:
         loop = self.topology.loops[experiment.sender]
-        for pulse in self.list_applied_pulses(experiment):
-            values = loop.compute_push_values(pulse.probe_index, experiment.amplitude)
+        applied = replace(experiment, pulses=tuple(self.list_applied_pulses(experiment)))
+        for pulse, values in zip(applied.pulses, applied.compute_pulse_values(loop), strict=True):
             events.append((pulse.start, partial(self.plant.write_parameters, loop.id, values)))
             events.append(
                 (pulse.end, partial(self.plant.write_parameters, loop.id, loop.get_neutral_values()))

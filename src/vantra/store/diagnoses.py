@@ -49,6 +49,7 @@ class DiagnosisSchedule(msgspec.Struct, frozen=True):
 class PairCounts(msgspec.Struct, frozen=True, array_like=True):
     diagnosed_count: int
     incomplete_count: int
+    reasons: tuple[str, ...] = ()  # Of the incomplete pairs.
 
 
 _DIAGNOSIS_CODEC = Codec(DiagnosisRecord)
@@ -146,7 +147,8 @@ class DiagnosisRepository:
         Harms that `previous` has shown as removed then stay so only for `bounded_receivers`.
         """
         sender, incomplete_count = diagnosis.sender, len(diagnosis.incomplete_receivers)
-        counts = PairCounts(len(diagnosis.verdicts) - incomplete_count, incomplete_count)
+        reasons = tuple(sorted(set(diagnosis.incomplete_receivers.values())))
+        counts = PairCounts(len(diagnosis.verdicts) - incomplete_count, incomplete_count, reasons)
         finished_key = _get_finished_prefix(diagnosis.sweep_id) + sender
         compares = [*compares, Compare(finished_key, 0)]
         operations: list[Put | Delete] = [

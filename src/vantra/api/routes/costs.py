@@ -1,8 +1,9 @@
-"""What holds have cost in the loops' own objectives."""
+"""What holds have cost in the loops' own objectives, and what an investigation would."""
 
-from vantra.api.routing import READERS, RequestContext, RouteTable
+from vantra.api.routing import OPERATORS, READERS, RequestContext, RouteTable
 from vantra.api.schemas import Identifier, ListPage, PageQuery, build_list_page, parse_page_range, select_page
-from vantra.protocol.costs import LoopCosts, OwnerCosts
+from vantra.protocol.costs import InvestigationPlan, LoopCosts, OwnerCosts
+from vantra.protocol.investigations import InvestigationRequest
 
 routes = RouteTable()
 
@@ -29,3 +30,9 @@ async def list_loop_costs(context: RequestContext, query: CostsQuery) -> ListPag
 async def list_owner_costs(context: RequestContext, query: PageQuery) -> ListPage[OwnerCosts]:
     """List the same costs and harms by owner, for each channel id, unit and goal."""
     return select_page(await context.coordinator.objective_costs.list_owner_costs(context.visibility), query)
+
+
+@routes.register_route("POST", "/v1/investigations/plan", OPERATORS)
+async def plan_investigation(context: RequestContext, request: InvestigationRequest) -> InvestigationPlan:
+    """Estimate what an investigation would cost, with a cause and without. Nothing starts."""
+    return await context.coordinator.estimates.plan_investigation(request)

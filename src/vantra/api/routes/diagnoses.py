@@ -43,18 +43,20 @@ class HarmsQuery(PageQuery, frozen=True):
 
 class HarmPage(ListPage[HarmRow], frozen=True):
     unmeasured_counts: dict[UnmeasuredReason, int]  # Of the harmful couplings that have no row.
+    incomplete_count: int  # Couplings whose diagnosis is incomplete, with a row or not.
 
 
 async def _load_harms(context: RequestContext, query: HarmsQuery) -> HarmReport:
     report, redactor = await context.coordinator.diagnoses.load_harms(query.loop), context.redactor
     pairs = [x for x in report.unmeasured_pairs if redactor.covers_pair(x.sender, x.receiver)]
-    return HarmReport(redactor.redact_harms(report.rows), pairs)
+    incomplete_pairs = [x for x in report.incomplete_pairs if redactor.covers_pair(*x)]
+    return HarmReport(redactor.redact_harms(report.rows), pairs, incomplete_pairs)
 
 
 @routes.register_route("POST", "/v1/diagnoses/plan", OPERATORS)
 async def plan_diagnosis(context: RequestContext, request: DiagnosisRequest) -> DiagnosisPlan:
     """Estimate what a diagnosis would cost, whom it would hold and what it would push. Nothing starts."""
-    return await context.coordinator.diagnoses.plan_diagnosis(request)
+    return await context.coordinator.estimates.plan_diagnosis(request)
 
 
 @routes.register_route("POST", "/v1/diagnoses", OPERATORS)
@@ -98,7 +100,13 @@ async def list_harms(context: RequestContext, query: HarmsQuery) -> HarmPage:
     """Rank the diagnosed channels by their mean harm in ordinary operation, relative to their tolerance."""
     report = await _load_harms(context, query)
     page, counts = select_page(report.rows, query), Counter(x.reason for x in report.unmeasured_pairs)
-    return HarmPage(page.items, page.total_count, page.next_cursor, dict(counts.most_common()))
+    return HarmPage(
+        page.items,
+        page.total_count,
+        page.next_cursor,
+        dict(counts.most_common()),
+        len(report.incomplete_pairs),
+    )
 
 
 @routes.register_route("GET", "/v1/harms/unmeasured", READERS, serves_owners=True, requires_time=False)

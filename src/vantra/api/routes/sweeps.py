@@ -6,6 +6,7 @@ from vantra.api.schemas import Input, SweepId
 from vantra.fleet.loading import MAX_FLEET_BYTES
 from vantra.protocol.sweeps import (
     DailyInterval,
+    HoldBudgets,
     MeasuredSweep,
     PairScope,
     Sweep,
@@ -71,10 +72,23 @@ async def get_sweep_cost(context: RequestContext) -> MeasuredSweep:
     return context.redactor.redact_cost(await context.coordinator.sweeps.repository.load_measured_sweep())
 
 
+@routes.register_route("GET", "/v1/sweeps/budgets", READERS, serves_owners=True)
+async def get_hold_budgets(context: RequestContext) -> HoldBudgets:
+    """Get what a sweep may use of each loop's weekly hold budget, and what recent holds have used."""
+    policy = await context.coordinator.sweeps.get_policy()
+    budgets, select_values = (
+        await context.coordinator.estimates.conditions.load_budgets(policy),
+        context.redactor.select_values,
+    )
+    return HoldBudgets(
+        budgets.default_seconds, select_values(budgets.loop_seconds), select_values(budgets.used_seconds)
+    )
+
+
 @routes.register_route("POST", "/v1/sweeps/estimate", OPERATORS)
 async def estimate_sweep(context: RequestContext, body: EstimateRequest) -> SweepEstimate:
-    """Estimate the cost of a sweep or a retest without starting it."""
-    return await context.coordinator.sweeps.estimate_sweep(
+    """Estimate the cost of a sweep or a retest without starting it. It may take up to 25 s."""
+    return await context.coordinator.estimates.estimate_sweep(
         body.scope, body.deadline_seconds, body.measurement_hours
     )
 

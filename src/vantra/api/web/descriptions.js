@@ -153,8 +153,28 @@ export function listCaveats(verdict) {
 
 export const describeSweepKind = ({ kind, diagnosis }) => (diagnosis ? "diagnosis" : kind);
 
+/** Return a fraction. A diagnosis finishes its pairs only at its end, so it counts its expected held time. */
+export function computeSweepProgress({ diagnosis, finished_at: finishedAt, progress }) {
+  const { held_loop_hours: hours, remaining_held_loop_hours: remainingHours } = progress;
+  if (diagnosis && finishedAt === null && remainingHours > 0) return hours / (hours + remainingHours);
+  return (progress.coupled_count + progress.uncoupled_count) / progress.pair_count;
+}
+
+/** An incomplete diagnosis still has limits, if any of its experiments was completed. */
+export function hasNoResult({ state, diagnosis, progress }) {
+  const voidCount = Object.values(progress.voids).reduce((sum, count) => sum + count, 0);
+  return (
+    state === "completed" &&
+    progress.pair_count > 0 &&
+    progress.coupled_count + progress.uncoupled_count === 0 &&
+    !(diagnosis && progress.experiment_count > voidCount)
+  );
+}
+
 /** A running sweep is "stopped" only by an emergency stop of the whole fleet. */
-export function describeSweepState({ state, outcome }) {
+export function describeSweepState(sweep) {
+  const { state, outcome } = sweep;
+  if (outcome !== "unfinished" && hasNoResult(sweep)) return "completed without a result";
   const isStopped = liveStatus.stops?.some(
     ({ stop, unknown_resources: unknownResources }) =>
       stop.resources.length === 0 || unknownResources.length > 0,

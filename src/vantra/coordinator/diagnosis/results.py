@@ -36,6 +36,7 @@ from vantra.store.pair_codes import DECODED_PAIR_CODES, NOT_MEASURED_CODE
 class HarmReport(NamedTuple):
     rows: list[HarmRow]  # The largest first.
     unmeasured_pairs: list[UnmeasuredPair]  # The harmful couplings without a row.
+    incomplete_pairs: list[tuple[str, str]]  # The couplings whose diagnosis is incomplete, with a row or not.
 
 
 class DiagnosisProgress(NamedTuple):
@@ -105,10 +106,14 @@ def build_harm_report(
 ) -> HarmReport:
     running_pairs = list_running_pairs(couplings, summaries, progress)
     rows, unmeasured_pairs, topology = list[HarmRow](), [], couplings.fleet.topology
-    shares = ToleranceShares(couplings.fleet, couplings.rows, summaries)
+    shares, incomplete_pairs = (
+        ToleranceShares(couplings.fleet, couplings.rows, summaries),
+        list[tuple[str, str]](),
+    )
     for sender, outgoing in sorted(couplings.outgoing.items()):
         summary, operation = summaries.get(sender), operations.get(sender)
         incomplete = summary.list_incomplete_receivers() if summary else {}
+        incomplete_pairs += ((sender, x.receiver) for x in outgoing if x.receiver in incomplete)
         sender_rows = []
         if summary and operation and operation.sweep_id == summary.sweep_id:
             receivers = {verdict.receiver for verdict in outgoing}
@@ -127,7 +132,7 @@ def build_harm_report(
             unmeasured_pairs.append(UnmeasuredPair(sender, receiver, reason))
     # An unmeasured trial ranks as one at the tolerance.
     rows.sort(key=lambda row: -row.mean_harm / row.tolerance - row.unmeasured_share)
-    return HarmReport(_add_totals(rows, shares), unmeasured_pairs)
+    return HarmReport(_add_totals(rows, shares), unmeasured_pairs, incomplete_pairs)
 
 
 def _add_totals(rows: list[HarmRow], shares: ToleranceShares) -> list[HarmRow]:

@@ -29,10 +29,8 @@ from vantra.detection.receiver import ChannelSummary, summarize_channels
 from vantra.diagnosis.cases import Case, list_targets
 from vantra.experiment.lag import Lag
 from vantra.fleet.topology import Topology
-from vantra.planning.diagnoses.estimate import estimate_diagnosis
 from vantra.protocol.diagnoses import (
     Diagnosis,
-    DiagnosisPlan,
     DiagnosisPolicy,
     DiagnosisRecord,
     DiagnosisRequest,
@@ -91,12 +89,15 @@ class DiagnosisService:
         self._audit = audit
         self._run_blocking = run_blocking
 
-    async def plan_diagnosis(self, request: DiagnosisRequest) -> DiagnosisPlan:
+    async def load_estimated_cases(
+        self, request: DiagnosisRequest
+    ) -> tuple[Topology, list[Case], dict[str, float]]:
+        """Validate `request`. Also return the reduced amplitudes."""
         couplings = await self._validate_request(request)
         topology = couplings.fleet.topology
         cases = await self.load_cases(couplings, request, math.inf, MAX_ESTIMATE_RECEIVERS)
         amplitudes = {x.loop: x.amplitude for x in await self._amplitudes.list_amplitudes(topology)}
-        return await self._run_blocking(estimate_diagnosis, topology, list(cases.values()), amplitudes)
+        return topology, list(cases.values()), amplitudes
 
     async def start_diagnosis(self, request: DiagnosisRequest, actor: str = "") -> Sweep:
         await self._validate_request(request)
@@ -169,10 +170,13 @@ class DiagnosisService:
         progress = await self._load_progress()
         summaries = {x.sender: x async for x in self.repository.iterate_summaries()}
         operations = {x.sender: x async for x in self.repository.iterate_operations()}
-        rows, pairs = await self._run_blocking(build_harm_report, couplings, summaries, operations, progress)
+        rows, pairs, incomplete_pairs = await self._run_blocking(
+            build_harm_report, couplings, summaries, operations, progress
+        )
         return HarmReport(
             [x for x in rows if not loop or loop in (x.sender, x.receiver)],
             [x for x in pairs if not loop or loop in (x.sender, x.receiver)],
+            [x for x in incomplete_pairs if not loop or loop in x],
         )
 
     async def get_policy(self) -> DiagnosisPolicy:

@@ -26,9 +26,11 @@ from vantra.coordinator.safety.amplitudes import ReducedAmplitude, select_amplit
 from vantra.coordinator.sweeps.context import ClusterState
 from vantra.diagnosis.assessment import Assessment, PushRequest
 from vantra.diagnosis.cases import Case
+from vantra.diagnosis.recordings import Recording
 from vantra.diagnosis.report import build_diagnosis
 from vantra.diagnosis.sustained import FitCache
 from vantra.fleet.topology import Topology
+from vantra.planning.diagnoses.estimate import DiagnosisWorkModel, SenderProgress
 from vantra.planning.diagnoses.planner import DiagnosisPlanner
 from vantra.planning.rounds.request import RoundRequest
 from vantra.planning.sweeps.workload import Workload
@@ -56,6 +58,8 @@ class _OpenSender:
     has_sustained_attempt: bool = False  # Planned since the last assessment.
     fits: FitCache = field(default_factory=FitCache)
     void_count: int = 0  # Of sustained pushes. A new leader starts from 0.
+    short_pulse_count: int = 0
+    sustained_count: int = 0
 
     def count_voids(self, recording_count: int) -> None:
         self.void_count += self.has_sustained_attempt and recording_count == self.recording_count
@@ -65,6 +69,11 @@ class _OpenSender:
                 dict.fromkeys(self.list_open_receivers(), UndecidedReason.REPEATED_VOIDS.value)
                 | self.abandoned
             )
+
+    def count_pushes(self, recordings: Sequence[Recording]) -> None:
+        experiments = {tuple(x.tokens): x for x in recordings}.values()
+        self.short_pulse_count = sum(len(x.pushes) for x in experiments if not x.is_sustained)
+        self.sustained_count = sum(x.is_sustained for x in experiments)
 
     def list_requests(self) -> list[PushRequest]:
         fraction = SUSTAINED_CAP_FRACTIONS[min(self.void_count, len(SUSTAINED_CAP_FRACTIONS) - 1)]
@@ -90,6 +99,10 @@ class ComponentPlanner:
     def _planner(self) -> DiagnosisPlanner:
         return DiagnosisPlanner(self._topology)
 
+    @functools.cached_property
+    def _work_model(self) -> DiagnosisWorkModel:
+        return DiagnosisWorkModel(self._topology, [sender.case for sender in self._senders.values()])
+
     def _get_requests(self) -> dict[str, list[PushRequest]]:
         return {loop_id: sender.list_requests() for loop_id, sender in self._senders.items()}
 
@@ -101,7 +114,12 @@ class ComponentPlanner:
         return plan
 
     def measure_workload(self, demands: Mapping[str, ReceiverDemand]) -> Workload:
-        seconds, duration = self._planner.measure_jobs(self._get_requests())
+        progress = {
+            loop_id: SenderProgress(x.list_requests(), x.short_pulse_count, x.sustained_count)
+            for loop_id, x in self._senders.items()
+            if x.requests or x.is_stale
+        }
+        seconds, duration, _ = self._work_model.measure_work(progress) if progress else ({}, 0.0, 0.0)
         return Workload(sum(demand.open_count for demand in demands.values()), seconds, duration, [])
 
     def select_infeasible_pairs(
@@ -226,6 +244,9 @@ class DiagnosisWork:
             open_count=open_count,
             coupled_count=diagnosed_count,
             undecided_count=incomplete_count,
+            incomplete_reasons=tuple(
+                sorted({x for counts in self._finished.values() for x in counts.reasons})
+            ),
         )
 
     async def _update_senders(self, topology: Topology) -> None:
@@ -244,6 +265,7 @@ class DiagnosisWork:
         repository, loop_id, sweep_id = self._service.repository, sender.case.sender.id, self._sweep_id
         recordings = await repository.load_recordings(sweep_id, loop_id)
         sender.count_voids(len(recordings))
+        sender.count_pushes(recordings)
         assessment = await self._run_blocking(
             Assessment, sender.case, recordings, amplitude, sender.abandoned, sender.fits
         )

@@ -35,7 +35,7 @@ MAX_NEIGHBOR_COUNT = 2000
 MAX_REQUESTED_SENDER_COUNT = 3
 
 
-def _validate_request(topology: Topology, request: InvestigationRequest) -> None:
+def validate_request(topology: Topology, request: InvestigationRequest) -> None:
     receiver = get_loop(topology, request.loop)
     if request.channel is not None and request.channel not in (x.id for x in receiver.channels):
         raise LookupError(f"channel {format_value(request.channel)} is not in loop {receiver.id!r}")
@@ -75,7 +75,7 @@ class InvestigationService:
     async def start_investigation(self, request: InvestigationRequest, actor: str = "") -> Investigation:
         """If the same request is running, return that investigation."""
         topology = (await self._fleets.load_current()).topology
-        _validate_request(topology, request)
+        validate_request(topology, request)
         control, _ = await SweepRepository(self._store).load_control()
         if request.loop in control.policy.excluded_loops:
             raise ConflictError(f"loop {request.loop!r} is in excluded_loops, so it cannot be held")

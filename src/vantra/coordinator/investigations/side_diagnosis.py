@@ -77,7 +77,7 @@ class SideDiagnosisRunner:
             )
             await self._close_diagnosis(sweep_id, [guard], [build_side_put(sweep)])
             return
-        guard = await self._save_sweep(sweep, guard)
+        guard = await self._save_sweep(await self._add_forecast(sweep, fleet.topology), guard)
         if sweep.state is SweepState.PAUSED:
             await wait_for_change(cluster, guard)
         else:
@@ -105,6 +105,16 @@ class SideDiagnosisRunner:
             active_seconds=old.active_seconds + now - (old.counted_at or now),
             counted_at=now if sweep.state is SweepState.RUNNING else None,
         )
+
+    async def _add_forecast(self, sweep: Sweep, topology: Topology) -> Sweep:
+        workload = await self._cluster.run_blocking(self._work.create_planner(topology).measure_workload, {})
+        now = sweep.progress.counted_at
+        progress = replace(
+            sweep.progress,
+            remaining_held_loop_hours=workload.hold_seconds / 3600,
+            expected_end_at=now and now + workload.duration_seconds,
+        )
+        return replace(sweep, progress=progress)
 
     async def _start_round(self, fleet: FleetVersion) -> None:
         """Save a round, or wait for a while."""

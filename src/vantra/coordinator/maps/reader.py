@@ -3,7 +3,7 @@
 from bisect import bisect_left, bisect_right
 from collections.abc import AsyncGenerator, AsyncIterator, Iterable
 from contextlib import aclosing
-from itertools import islice
+from itertools import chain, islice
 from operator import attrgetter
 
 from msgspec.structs import replace
@@ -101,12 +101,12 @@ class MapReader:
     async def get_loop_couplings(
         self, loop_id: str, *, sweep_id: int | None = None, visibility: Visibility = UNRESTRICTED
     ) -> views.LoopCouplings:
+        """The couplings that may harm come first, ranked by their largest harm."""
         snapshot = await self._snapshots.open_couplings(sweep_id)
         loop_id = resolve_name("loop", loop_id, snapshot.fleet.topology.loops)
         visibility.require_loop(snapshot.fleet.topology, loop_id)
-        items = _describe_couplings(
-            snapshot, _rank_neighborhood(snapshot, views.CouplingFilter(loop=loop_id))
-        )
+        rankings = (_rank_neighborhood(snapshot, views.CouplingFilter(x, loop_id)) for x in (True, False))
+        items = _describe_couplings(snapshot, chain.from_iterable(rankings))
         incoming = [item for item in items if item.sender != loop_id]
         outgoing = [item for item in items if item.sender == loop_id]
         return views.LoopCouplings(loop_id, incoming, outgoing, snapshot.revision)

@@ -10,6 +10,7 @@ from vantra.coordinator.maps.effects import (
     RankKey,
     compute_noise_floor,
     compute_rank_key,
+    compute_relative_size,
     find_channel,
     find_receiver,
     is_effect_harmful,
@@ -27,6 +28,7 @@ from vantra.protocol.views import (
     BoundRow,
     BoundView,
     CouplingFilter,
+    EarlierHarm,
     EffectView,
     EstimateView,
     PairStatus,
@@ -107,7 +109,17 @@ def describe_estimate(topology: Topology, state: ReceiverState, sender_id: str) 
         sender.get_neutral_values(),
         estimate.open_rules,
         estimate.horizon_seconds,
+        next((_describe_largest_harm(topology, x) for x in state.verdicts if x.sender == sender_id), None),
     )
+
+
+def _describe_largest_harm(topology: Topology, verdict: Verdict) -> EarlierHarm | None:
+    receiver = find_receiver(topology, verdict)
+    if not (harms := [x for x in verdict.list_effects() if is_effect_harmful(receiver, x)]):
+        return None
+    harm = max(harms, key=lambda effect: compute_relative_size(verdict, effect))
+    unit = find_channel(receiver, harm.channel).unit
+    return EarlierHarm(verdict.sweep_id, harm.channel, harm.moment, harm.effect, unit, harm.horizon_seconds)
 
 
 def describe_bound(sender: Loop, receiver: Loop, bound: ChannelBound | BoundRow) -> BoundView:

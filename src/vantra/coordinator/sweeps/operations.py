@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import Callable
-from contextlib import aclosing, suppress
+from contextlib import aclosing
 
 import msgspec
 from msgspec.structs import replace
@@ -15,12 +15,11 @@ from vantra.coordinator.tasks import RunBlocking
 from vantra.experiment.round_outline import RoundOutline
 from vantra.fleet.topology import Topology
 from vantra.planning.sweep_calendar import AVOIDED_START_COUNT, SweepCalendar
-from vantra.planning.sweeps.deadline import add_active_seconds, advance_progress
-from vantra.planning.sweeps.estimate import estimate_scope
+from vantra.planning.sweeps.deadline import advance_progress
 from vantra.planning.sweeps.idling import explain_idling
 from vantra.planning.sweeps.requests import convert_plan, validate_measurement_hours, validate_policy
 from vantra.planning.sweeps.rules import LoopLimit
-from vantra.planning.sweeps.scope import count_pairs, expand_scope, merge_scopes, validate_scope
+from vantra.planning.sweeps.scope import merge_scopes, validate_scope
 from vantra.protocol.diagnoses import DiagnosisRequest
 from vantra.protocol.sweeps import (
     DEFAULT_DEADLINE_SECONDS,
@@ -30,7 +29,6 @@ from vantra.protocol.sweeps import (
     DailyInterval,
     PairScope,
     Sweep,
-    SweepEstimate,
     SweepPlan,
     SweepPolicy,
     SweepProgress,
@@ -80,7 +78,7 @@ def build_started_control(
         scope,
         has_plan,
         progress=SweepProgress(counted_at=now),
-        deadline_seconds=_select_deadline(control.policy, deadline_seconds),
+        deadline_seconds=select_deadline(control.policy, deadline_seconds),
         measurement_hours=measurement_hours,
     )
     busy_since = find_busy_since(control, now)
@@ -128,7 +126,7 @@ def skip_scheduled_starts(control: SweepControl, unix_offset: float, until: floa
     return replace(control, scheduled_after=max(control.scheduled_after, skipped_until))
 
 
-def _select_deadline(policy: SweepPolicy, deadline_seconds: float | None) -> float:
+def select_deadline(policy: SweepPolicy, deadline_seconds: float | None) -> float:
     return deadline_seconds or policy.deadline_seconds or DEFAULT_DEADLINE_SECONDS
 
 
@@ -153,12 +151,42 @@ def _require_no_sweep(active: Sweep | None) -> None:
         raise ConflictError(f"sweep {active.id} is {active.state}: wait for it to finish, or cancel it")
 
 
-def _validate_deadline(topology: Topology, seconds: float) -> None:
+def validate_deadline(topology: Topology, seconds: float) -> None:
     if not topology.settings.max_hold_seconds <= seconds <= MAX_DEADLINE_SECONDS:
         raise ValueError(
             f"deadline_seconds is {seconds:g}: must be from max_hold_seconds "
             f"({topology.settings.max_hold_seconds:g}) to {MAX_DEADLINE_SECONDS} (a year)"
         )
+
+
+def validate_join(
+    sweep: Sweep | None, deadline_seconds: float | None, measurement_hours: tuple[DailyInterval, ...]
+) -> None:
+    """Raise `ConflictError` if a retest cannot join the active `sweep`."""
+    if sweep is None:
+        return
+    if sweep.diagnosis:
+        raise ConflictError(f"sweep {sweep.id} is a diagnosis: retest when it has finished")
+    if sweep.state is SweepState.CANCELLING:
+        raise ConflictError(f"sweep {sweep.id} is cancelling: retest when it has finished")
+    has_other_hours = measurement_hours not in ((), sweep.measurement_hours)
+    if deadline_seconds not in (None, sweep.deadline_seconds) or has_other_hours:
+        raise ConflictError(
+            f"the retest would join sweep {sweep.id}, which has its own deadline_seconds and "
+            "measurement_hours: omit them, or retest when it has finished"
+        )
+
+
+def describe_retest_delay(control: SweepControl) -> str | None:
+    """Return what a retest that starts now would wait for or share its rounds with."""
+    sweep, sentences = control.active_sweep, []
+    if sweep and sweep.state is SweepState.PAUSED:
+        sentences.append(f"It joins sweep {sweep.id}, which is paused, and waits until that is resumed.")
+    elif sweep:
+        sentences.append(f"It joins sweep {sweep.id}, and may take as long, because they share their rounds.")
+    if diagnosis_id := control.side_diagnosis_id:
+        sentences.append(f"It waits for diagnosis {diagnosis_id} on the resources that both need.")
+    return " ".join(sentences) or None
 
 
 class SweepService:
@@ -201,7 +229,7 @@ class SweepService:
             if not fleet.version:
                 raise ConflictError("the cluster has no fleet: run 'vantra fleet apply' first")
             if deadline_seconds is not None:
-                _validate_deadline(fleet.topology, deadline_seconds)
+                validate_deadline(fleet.topology, deadline_seconds)
             limits = await self._run_blocking(convert_plan, fleet.topology, plan) if plan else None
             validate_measurement_hours(control.policy, measurement_hours, self._clock.get_time())
             if active:
@@ -253,41 +281,6 @@ class SweepService:
         sweep_id = control.side_diagnosis_id
         return (await load_side_diagnosis(self._store, sweep_id))[0] if sweep_id else None
 
-    async def estimate_sweep(
-        self,
-        scope: PairScope | None,
-        deadline_seconds: float | None,
-        measurement_hours: tuple[DailyInterval, ...] = (),
-    ) -> SweepEstimate:
-        """Estimate a retest of `scope`, or else a full sweep."""
-        topology, run_blocking, senders = (
-            (await self._fleets.load_current()).topology,
-            self._run_blocking,
-            None,
-        )
-        if scope:
-            await run_blocking(validate_scope, topology, scope)
-            senders = await run_blocking(expand_scope, topology, scope)
-        if deadline_seconds is not None:
-            _validate_deadline(topology, deadline_seconds)
-        previous = None
-        with suppress(LookupError):
-            previous = await self.repository.load_measured_sweep()
-        cost = await run_blocking(estimate_scope, topology, senders, previous)
-        policy, now = await self.get_policy(), self._clock.get_time()
-        validate_measurement_hours(policy, measurement_hours, now)
-        calendar = SweepCalendar(policy, self._clock.get_unix_offset(), measurement_hours)
-        end = await run_blocking(add_active_seconds, calendar, now, cost.active_seconds)
-        return SweepEstimate(
-            sum(map(len, senders.values())) if senders else await run_blocking(count_pairs, topology),
-            sum(x.held_seconds for x in cost.loops.values()) / 3600,
-            cost.active_seconds / 3600,
-            _select_deadline(policy, deadline_seconds) / 3600,
-            previous.sweep_id if previous else None,
-            end and (end - now) / 3600,
-            calendar.find_window(now, topology.settings.max_hold_seconds) is not None,
-        )
-
     async def retest_pairs(
         self,
         scope: PairScope,
@@ -299,7 +292,7 @@ class SweepService:
         fleet = await self._fleets.load_current()
         await self._run_blocking(validate_scope, fleet.topology, scope)
         if deadline_seconds is not None:
-            _validate_deadline(fleet.topology, deadline_seconds)
+            validate_deadline(fleet.topology, deadline_seconds)
         while True:
             control, guard = await self.repository.load_control()
             if (sweep := control.active_sweep) is None:
@@ -308,19 +301,8 @@ class SweepService:
                 control = build_started_control(
                     control, fleet, now, actor, scope, False, deadline_seconds, measurement_hours
                 )
-            elif sweep.diagnosis:
-                raise ConflictError(f"sweep {sweep.id} is a diagnosis: retest when it has finished")
-            elif sweep.state is SweepState.CANCELLING:
-                raise ConflictError(f"sweep {sweep.id} is cancelling: retest when it has finished")
-            elif deadline_seconds not in (None, sweep.deadline_seconds) or measurement_hours not in (
-                (),
-                sweep.measurement_hours,
-            ):
-                raise ConflictError(
-                    f"the retest would join sweep {sweep.id}, which has its own deadline_seconds and "
-                    "measurement_hours: omit them, or retest when it has finished"
-                )
             else:
+                validate_join(sweep, deadline_seconds, measurement_hours)
                 sweep = replace(sweep, scope=sweep.scope and merge_scopes(sweep.scope, scope))
                 control = replace(
                     control,
@@ -363,7 +345,7 @@ class SweepService:
                 policy = replace(policy, measurement_hours=msgspec.UNSET)
             validate_measurement_hours(policy, policy.measurement_hours or (), self._clock.get_time())
             if policy.deadline_seconds is not msgspec.UNSET:
-                _validate_deadline(topology, policy.deadline_seconds)
+                validate_deadline(topology, policy.deadline_seconds)
             if (policy.schedule, policy.timezone) != (previous.schedule, previous.timezone):
                 control = replace(control, scheduled_after=now)
             elif policy != previous:  # New blackouts must not move a pending start into the past.

@@ -48,6 +48,7 @@ class ProgressPublisher:
         self._active_seconds = sweep.progress.active_seconds
         self._counted_at = sweep.progress.counted_at
         self._not_measured_count = sweep.progress.not_measured_count
+        self._earlier_undecided_count = sweep.progress.undecided_count  # Before a cancellation.
 
     def compute_active_seconds(self) -> float:
         if self._counted_at is None:
@@ -87,7 +88,9 @@ class ProgressPublisher:
         count = progress.open_count + (0 if is_opened else progress.undecided_count)
         if progress.pair_count < self.sweep.progress.pair_count:  # A full store has lost open demands.
             count = max(count, self.sweep.progress.open_count)
-        self._not_measured_count = self._not_measured_count or count
+        if not (self._not_measured_count or self.sweep.diagnosis):  # A diagnosis's pairs become incomplete.
+            self._not_measured_count = count
+            self._earlier_undecided_count = max(progress.undecided_count + progress.open_count - count, 0)
         await self.save_progress()
 
     async def save_progress(self) -> None:
@@ -136,8 +139,12 @@ class ProgressPublisher:
         """Return the part of the progress that a finished sweep keeps."""
         progress, stored = self._count_pairs(), self.sweep.progress
         merged = merge_progress(self.components.values())
-        if self._not_measured_count:
-            undecided_count = progress.undecided_count + progress.open_count - self._not_measured_count
+        if not_measured_count := self._not_measured_count:
+            if not progress.open_count and progress.pair_count >= stored.pair_count:
+                # An open pair that has a provisional verdict was closed with that verdict.
+                closed_count = max(progress.undecided_count - self._earlier_undecided_count, 0)
+                not_measured_count = min(not_measured_count, closed_count)
+            undecided_count = progress.undecided_count + progress.open_count - not_measured_count
             progress = replace(progress, open_count=0, undecided_count=max(undecided_count, 0))
         warnings = [merged.deadline_warning if self.components else stored.deadline_warning]
         warnings += (x.deadline_warning for x in self.efforts.values())
@@ -145,7 +152,7 @@ class ProgressPublisher:
             progress,
             deadline_warning=select_largest_overrun(warnings),
             overdue_count=min(sum(x.overdue_count for x in self.efforts.values()), progress.undecided_count),
-            not_measured_count=self._not_measured_count,
+            not_measured_count=not_measured_count,
             blocking_loops=tuple(merged.blocking_loops) if self.components else stored.blocking_loops,
             blocking_loop_count=len(merged.blocking_loops) + merged.unlisted_count
             if self.components

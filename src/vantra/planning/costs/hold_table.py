@@ -59,6 +59,13 @@ class HoldTable:
         indexes = self.loop_indexes
         return np.array([indexes.get(x, len(indexes)) for x in loop_ids], np.int64)
 
+    def sum_held_seconds(self, since: float) -> dict[str, float]:
+        """Return the held time of each loop that has any in the rounds that finished after `since`."""
+        seconds = np.zeros(len(self.loop_indexes))
+        for holds in (x.holds for x in self.select_rounds(since)):
+            np.add.at(seconds, holds["loop"], holds["seconds"].astype(float))
+        return {x: value for x, value in zip(self.loop_indexes, seconds.tolist(), strict=True) if value}
+
     def list_usage(self, loop_ids: Collection[str], since: float) -> list[RoundUsage]:
         """Return what a `SweepLedger` needs for the rests, budgets and push limits of `loop_ids`."""
         names = dict(zip(self.find_loop_indexes(loop_ids).tolist(), loop_ids, strict=True))

@@ -13,7 +13,7 @@ from vantra.diagnosis.directions import compute_values
 from vantra.fleet.topology import Topology
 from vantra.leasing.rules import iterate_free_indexes
 from vantra.planning.diagnoses.groups import JobGroup, group_jobs, list_recorded_resources
-from vantra.planning.diagnoses.jobs import Job, compute_cap_cells, size_job
+from vantra.planning.diagnoses.jobs import Job, size_job
 from vantra.planning.rounds.demand import RoundDemand
 from vantra.planning.rounds.fleet import FleetArrays
 from vantra.planning.rounds.request import LoopConstraint, RoundRequest
@@ -165,20 +165,6 @@ class DiagnosisPlanner:
                 for group in group_jobs(self._topology, selected_jobs, fleet.held_limit):
                     schedule.add_group(group)
         return self._build_plan(request, demand, schedule) if schedule.jobs else None
-
-    def measure_jobs(
-        self, push_requests: Mapping[str, Sequence[PushRequest]]
-    ) -> tuple[dict[str, float], float]:
-        """Return the seconds for which `push_requests` hold each loop, and occupy the busiest lock."""
-        fleet, rng, caps = self._fleet, np.random.default_rng(0), compute_cap_cells(self._fleet)
-        held_seconds, lock_seconds = defaultdict[str, float](float), defaultdict[str, float](float)
-        for sender, requests in push_requests.items():
-            for job in filter(None, (size_job(fleet, sender, x, caps, len(x.pushes), rng) for x in requests)):
-                for loop_id in job.loops:
-                    held_seconds[loop_id] += job.length * fleet.cell_seconds
-                for lock in self._topology.list_locks(sender):
-                    lock_seconds[lock] += job.length * fleet.cell_seconds
-        return held_seconds, max(lock_seconds.values(), default=0.0)
 
     def _build_plan(self, request: RoundRequest, demand: RoundDemand, schedule: _Schedule) -> RoundPlan:
         fleet, cell_seconds = self._fleet, self._fleet.cell_seconds

@@ -15,8 +15,6 @@ REQUESTS_PER_TEST = 2.0
 RESOURCE_UTILIZATION = 0.8
 # Later pushes have fewer receivers, so a held limit allows this many times more of them at once than so far.
 CONCURRENCY_GROWTH = 4 / 3
-# The first rounds gather evidence on many pairs but decide few, so less progress is not extrapolated.
-MIN_CLOSED_FRACTION = 0.1
 
 
 class Forecast(NamedTuple):
@@ -52,7 +50,7 @@ def compute_duration_bounds(
     workload: Workload, effort: ComponentEffort, active_seconds: float, settings: Settings
 ) -> DurationBounds:
     if (load := workload.push_load) is None:
-        return DurationBounds(_extrapolate(active_seconds, workload, effort), 0.0, 0.0)
+        return DurationBounds(0.0, 0.0, 0.0)
     duty_cycle = settings.max_hold_seconds / (settings.max_hold_seconds + settings.min_rest_seconds)
     is_limited = (settings.max_held_fraction < 1 or settings.max_concurrent_pushes) and effort.push_seconds
     push_count = effort.push_seconds / active_seconds if is_limited and active_seconds else math.inf
@@ -75,6 +73,8 @@ def forecast_completion(
 
     Returns None without them until a round has measured the channels' noise.
     """
+    if workload.push_load is None:  # The workload of a diagnosis includes its later requests.
+        return Forecast(workload.duration_seconds, workload.hold_seconds)
     if not (effort.held_seconds or previous):
         return None
     weight = workload.open_count / max(effort.peak_open_count, 1)
@@ -85,24 +85,11 @@ def forecast_completion(
         return math.pow(previous_total - spent, weight) * math.pow(estimate, 1 - weight)
 
     previous_seconds, previous_held_seconds = previous or (0.0, 0.0)
-    held_seconds = _estimate_held_seconds(workload, effort)
+    # As many loops hold for each push as so far.
+    held_seconds = workload.push_load.total_seconds * effort.held_seconds / (effort.push_seconds or math.inf)
     return Forecast(
         max(combine_estimates(max(bounds), previous_seconds, active_seconds), workload.duration_seconds),
         max(
             combine_estimates(held_seconds, previous_held_seconds, effort.held_seconds), workload.hold_seconds
         ),
     )
-
-
-def _estimate_held_seconds(workload: Workload, effort: ComponentEffort) -> float:
-    """Return the held time of the open requests, if as many loops hold for each push as so far."""
-    if workload.push_load is None or not effort.push_seconds:
-        return _extrapolate(effort.held_seconds, workload, effort)
-    return workload.push_load.total_seconds * effort.held_seconds / effort.push_seconds
-
-
-def _extrapolate(spent: float, workload: Workload, effort: ComponentEffort) -> float:
-    """Return what the open pairs take if each costs as much as a closed one has; 0 with too few of those."""
-    closed_count = effort.peak_open_count - workload.open_count
-    is_significant = closed_count >= max(MIN_CLOSED_FRACTION * effort.peak_open_count, 1)
-    return spent * workload.open_count / closed_count if is_significant else 0.0

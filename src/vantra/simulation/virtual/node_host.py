@@ -8,7 +8,10 @@ from vantra.coordinator.membership.election import CoordinatorRole
 from vantra.coordinator.node import Coordinator
 from vantra.coordinator.safety.stop_storage import MemoryStopStorage
 from vantra.coordinator.timing import CoordinatorTiming
+from vantra.planning.costs.dry_run_jobs import DryRunJob
+from vantra.planning.costs.timeline import PlannedCost
 from vantra.protocol.messages import CoordinatorMessage
+from vantra.simulation.map_dry_run import run_dry_runs
 from vantra.simulation.virtual.analysis_pool import AnalysisPool
 from vantra.simulation.virtual.analysis_process import VirtualAnalysisProcess
 from vantra.simulation.virtual.host import Host
@@ -19,6 +22,10 @@ from vantra.store.items import ItemStore
 
 # A server's heartbeats would dominate the run time, so these are slower and failover takes 100 s.
 SIMULATED_TIMING = CoordinatorTiming(heartbeat_seconds=20.0, quorum_timeout_seconds=30.0, retry_seconds=1.0)
+
+
+async def _run_dry_run_inline(job: DryRunJob) -> PlannedCost:
+    return run_dry_runs(job)
 
 
 class NodeHost(Host):
@@ -70,4 +77,5 @@ class NodeHost(Host):
             detector=self.detector,
             role=self.role,
         )
+        self.coordinator.estimates.run_dry_run = _run_dry_run_inline
         await self.coordinator.run()

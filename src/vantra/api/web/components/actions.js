@@ -1,8 +1,10 @@
 // The operator's actions, each behind a confirmation dialog. Readers get no buttons.
 
 import { postJson } from "../api.js";
+import { describeStopScope } from "../descriptions.js";
 import { createElement, setChildren } from "../dom.js";
-import { refreshLiveStatus } from "../live_status.js";
+import { capitalizeText, formatPlural } from "../format.js";
+import { liveStatus, refreshLiveStatus } from "../live_status.js";
 import { openPage } from "../routes.js";
 import { isOperator } from "../session.js";
 import { openDialog } from "./dialog.js";
@@ -56,11 +58,24 @@ export function createActionButton(action, attributes = {}) {
   return isOperator() && createButton(action.label, confirmAction, attributes);
 }
 
+/** Describe the stops other than `stop` that are in force now. */
+function describeRelease(stop, scope) {
+  const otherScopes = (liveStatus.stops ?? [])
+    .filter((status) => status.stop.id !== stop.id)
+    .map((status) => describeStopScope(status.stop, status.unknown_resources));
+  return otherScopes.length === 0
+    ? `Holds and pushes may start again on ${scope}.`
+    : `This ends one stop on ${scope}. Still in force: ${formatPlural(otherScopes.length, "other stop")}, on ` +
+        `${[...new Set(otherScopes)].join("; ")}. Holds and pushes may start again only elsewhere.`;
+}
+
 export function createStopReleaseButton(stop, scope) {
   return createActionButton(
     {
       label: "Release stop",
-      description: `Holds and pushes may start again on ${scope}.`,
+      get description() {
+        return describeRelease(stop, scope);
+      },
       sendRequest: () => postJson("stops/release", { id: stop.id }),
     },
     { "data-stop": stop.id, "data-scope": scope },
@@ -89,9 +104,10 @@ export function createQuarantineReleaseButton({ loop, token }) {
 }
 
 /** The action names `sweepId`, so that a dialog that was left open cannot act on a later sweep. */
-export function createSweepButton(actionName, sweepId) {
-  const [label, path, consequence] = SWEEP_ACTIONS[actionName];
-  const description = `Sweep ${sweepId}: ${consequence}`;
+export function createSweepButton(actionName, sweepId, noun = "sweep") {
+  const [sweepLabel, path, consequence] = SWEEP_ACTIONS[actionName];
+  const label = sweepLabel.replace("sweep", noun);
+  const description = `${capitalizeText(noun)} ${sweepId}: ${consequence.replace("sweep", noun)}`;
   return createActionButton(
     { label, description, sendRequest: () => postJson(path, { id: sweepId }) },
     { "data-sweep": sweepId },

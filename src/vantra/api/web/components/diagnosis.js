@@ -3,7 +3,7 @@
 import { getJson, postJson } from "../api.js";
 import { createAge } from "../descriptions.js";
 import { createElement, setChildren } from "../dom.js";
-import { formatChange, formatNumber, formatPlural, formatPushLength, formatQuantity, formatValues } from "../format.js";
+import { formatChange, formatDuration, formatNumber, formatPlural, formatPushLength, formatQuantity, formatValues } from "../format.js";
 import { watchLiveStatus } from "../live_status.js";
 import { reloadPage } from "../routes.js";
 import { createActionButton } from "./actions.js";
@@ -12,6 +12,7 @@ import { createHarmTable, describeChannel, formatShare } from "./harms.js";
 import { createIncompleteNotices, describeLimit, describeSustainedPushes, listLimitCauses } from "./limits.js";
 import { loadItems } from "./pagination.js";
 import { INTERVAL_STANDARD_ERRORS, createResponsePlot } from "./response_plot.js";
+import { createLimitNotices } from "./sweep_fields.js";
 
 const SHAPE_DESCRIPTIONS = {
   linear: "linear",
@@ -53,8 +54,9 @@ export function createDiagnosisButton(label, selection) {
       const hours = formatNumber(Number(plan.held_loop_hours.toPrecision(2)));
       const text =
         `Expected cost for ${formatPlural(plan.pair_count, "pair")}: ${hours} held loop-hours on ` +
-        `${formatPlural(plan.held_loop_count, "loop")}, and ${formatPlural(plan.pulse_count, "pulse")}.`;
-      setChildren(container, createNotice("info", text), await loadToleranceNotice(request));
+        `${formatPlural(plan.held_loop_count, "loop")}, and ${formatPlural(plan.pulse_count, "pulse")}, ` +
+        `in about ${formatDuration(plan.duration_hours * 3600)}.`;
+      setChildren(container, createNotice("info", text), createLimitNotices(plan), await loadToleranceNotice(request));
       pricedRequest = request;
     } catch (error) {
       setChildren(container, createErrorMessage(error));
@@ -164,7 +166,7 @@ function createCheckTable({ joint_checks: jointChecks, sustained_checks: sustain
 function watchRunningDiagnosis(sender, signal) {
   let previousCount = null;
   watchLiveStatus(async ({ status }) => {
-    const count = status?.sweep?.progress.open_count;
+    const count = (status?.side_diagnosis ?? status?.sweep)?.progress.open_count;
     if (count === previousCount) return;
     previousCount = count;
     const view = await getJson("diagnosis", { sender }).catch(() => (previousCount = null));

@@ -60,6 +60,10 @@ export function createUnmeasuredNotice(subject, counts, loop) {
   );
 }
 
+/** `count` is that of the couplings whose diagnosis is incomplete, as on the Operations page. */
+export const createIncompleteCountNotice = (count, consequence) =>
+  count > 0 && createNotice("warning", `The diagnosis of ${formatPlural(count, "coupling")} is incomplete, so ${consequence}.`);
+
 function describeTotal(harm) {
   if (!harm.total) {
     return "";

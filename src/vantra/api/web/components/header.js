@@ -1,6 +1,6 @@
 // Navigation, search, the emergency stop and the alerts that appear on every page.
 
-import { describeStopScope, describeSweepState } from "../descriptions.js";
+import { computeSweepProgress, describeStopScope, describeSweepState } from "../descriptions.js";
 import { createElement, patchChildren, setChildren } from "../dom.js";
 import { formatPlural } from "../format.js";
 import { watchLiveStatus } from "../live_status.js";
@@ -42,12 +42,7 @@ export function updateHeader(currentPage, { query }) {
 
 function describeSweep(sweep) {
   if (!sweep) return "No sweep yet";
-  const {
-    pair_count: pairCount,
-    coupled_count: coupledCount,
-    uncoupled_count: uncoupledCount,
-  } = sweep.progress;
-  const percent = Math.floor((100 * (coupledCount + uncoupledCount)) / pairCount);
+  const percent = Math.floor(100 * computeSweepProgress(sweep));
   return `${sweep.diagnosis ? "Diagnosis" : "Sweep"} ${sweep.id} ${describeSweepState(sweep)}${percent < 100 ? ` · ${percent}% ${sweep.diagnosis ? "complete" : "decided"}` : ""}`;
 }
 

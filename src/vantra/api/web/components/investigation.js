@@ -1,17 +1,38 @@
 // A loop's newest investigation, with its live ranking.
 
 import { getJson, postJson } from "../api.js";
-import { createElement, patchChildren } from "../dom.js";
-import { formatCount, formatEnumValue, formatPlural, formatQuantity, formatTime } from "../format.js";
+import { createElement, patchChildren, setChildren } from "../dom.js";
+import { formatCount, formatDuration, formatEnumValue, formatPlural, formatQuantity, formatTime } from "../format.js";
 import { watchRecovery } from "../live_status.js";
 import { reloadPage } from "../routes.js";
 import { createActionButton } from "./actions.js";
 import { createBadge, createCard, createLoopLink, createNotice, createTable } from "./elements.js";
 import { formatEffect, formatMeasuredValues } from "./findings.js";
+import { createLimitNotices } from "./sweep_fields.js";
 
 const RANKING_LENGTH = 5;
 const STATUS_SEVERITIES = { confirmed: "danger", suspect: "warning" };
 const OUTCOME_SEVERITIES = { cause_found: "danger", no_cause: "success" };
+
+function describePlan(plan) {
+  const describeCourse = (name) =>
+    `${formatDuration(plan[`${name}_hours`] * 3600)} and ${formatCount(plan[`${name}_held_loop_hours`])} held loop-hours`;
+  return (
+    `A first ranking of ${formatPlural(plan.neighbor_count, "neighbor")} takes about ${formatDuration(plan.first_ranking_hours * 3600)}. ` +
+    `With one clear cause, it ends after about ${describeCourse("cause")}; without any, after ${describeCourse("no_cause")}.`
+  );
+}
+
+/** An incident does not wait for the estimate. */
+function createCostField(loopId) {
+  const container = createElement("div.stack", { role: "status" }, createNotice("neutral", "Estimating the cost…"));
+  postJson("investigations/plan", { loop: loopId }).then(
+    (plan) =>
+      setChildren(container, plan.first_ranking_hours && createNotice("info", describePlan(plan)), createLimitNotices(plan)),
+    (error) => setChildren(container, createNotice("warning", `The cost is unknown: ${error.message}.`)),
+  );
+  return container;
+}
 
 export const createInvestigationButton = (loopId) =>
   createActionButton({
@@ -19,6 +40,7 @@ export const createInvestigationButton = (loopId) =>
     description:
       `Find which neighbor harms ${loopId} now. It holds where it is, and its neighbors return to neutral at ` +
       "different times. A suspect is then pushed to values that its own tuner has used. A sweep waits on these resources.",
+    createFields: () => createCostField(loopId),
     sendRequest: () => postJson("investigations", { loop: loopId }),
     onSuccess: reloadPage,
   });

@@ -1,6 +1,6 @@
 // Estimates of pairs without a verdict.
 
-import { describePush, formatEstimate } from "../descriptions.js";
+import { describePush, formatEffectSize, formatEstimate } from "../descriptions.js";
 import { createElement } from "../dom.js";
 import { capitalizeText, formatEnumValue } from "../format.js";
 import { createEffectBadge } from "./coupling_list.js";
@@ -17,6 +17,14 @@ export function createEstimateNotice(estimate) {
     : createNotice("neutral", `${text} This is no verdict.`);
 }
 
+/** The estimate is of one push, which may help although another one harms. */
+function createImpact({ earlier_harm: harm, ...suspect }) {
+  return [
+    harm && [createBadge(`Harmful in sweep ${harm.sweep_id}: ${harm.channel} ${formatEffectSize(harm)}`, "danger"), " This push: "],
+    createEffectBadge(suspect),
+  ];
+}
+
 function createSuspectsCard(suspects) {
   const rows = suspects.map((suspect) => [
     createPairLink(suspect),
@@ -25,7 +33,7 @@ function createSuspectsCard(suspects) {
     ),
     suspect.channel,
     formatEstimate(suspect),
-    createEffectBadge(suspect),
+    createImpact(suspect),
     capitalizeText(describePush(suspect.push_values, suspect.neutral_values)),
   ]);
   return (

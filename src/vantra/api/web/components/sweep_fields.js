@@ -3,25 +3,44 @@
 import { postJson } from "../api.js";
 import { createElement, setChildren } from "../dom.js";
 import { formatCount, formatDuration, formatPlural } from "../format.js";
+import { session } from "../session.js";
 import { createInputField, createNotice } from "./elements.js";
 
-function describeCost({ pair_count: pairCount, based_on_sweep_id: sweepId, ...estimate }) {
-  const qualifier = sweepId === null ? "at least" : "about";
-  const basis =
-    sweepId === null
-      ? "No sweep has measured this fleet yet; `vantra plan` simulates one"
-      : `From sweep ${sweepId}`;
+function describeBasis({ based_on_sweep_id: sweepId, round_count: roundCount }) {
+  if (roundCount !== null) {
+    return sweepId === null
+      ? "From a dry run; no sweep has measured this fleet's noise and couplings yet"
+      : "From a dry run on the measured map";
+  }
+  return sweepId === null ? "No sweep has measured this fleet yet; `vantra plan` simulates one" : `From sweep ${sweepId}`;
+}
+
+function describeCost(estimate) {
+  const { pair_count: pairCount, round_count: roundCount } = estimate;
+  const qualifier = estimate.based_on_sweep_id === null && roundCount === null ? "at least" : "about";
+  const rounds = roundCount ? `, with ${formatPlural(roundCount, "round")} and their rests` : "";
   return (
     `Cost of ${formatPlural(pairCount, "pair")}: ${qualifier} ${formatCount(estimate.held_loop_hours)} held loop-hours` +
-    ` in ${formatDuration(estimate.sweep_hours * 3600)}. ${basis}.`
+    ` in ${formatDuration(estimate.sweep_hours * 3600)}${rounds}. ${describeBasis(estimate)}.`
   );
 }
+
+/** `estimate` is that of a sweep, a retest, a diagnosis or an investigation. */
+export const createLimitNotices = ({ limiting_reasons: reasons }) =>
+  reasons.map((reason) =>
+    createNotice(
+      "warning",
+      `It would not finish, so that cost covers only a part. ${session.reasons[reason].cause} ${session.reasons[reason].remedy}`,
+    ),
+  );
 
 function createEstimateNotices(estimate, deadlineHours) {
   const { calendar_hours: calendarHours, sweep_hours: sweepHours } = estimate;
   const calendarTime = calendarHours === null ? "over a month" : formatDuration(calendarHours * 3600);
   return [
+    estimate.delay && createNotice("warning", estimate.delay),
     createNotice("info", describeCost(estimate)),
+    createLimitNotices(estimate),
     calendarTime !== formatDuration(sweepHours * 3600) &&
       createNotice("info", `With the blackouts and measurement hours, that takes ${calendarTime}.`),
     !estimate.has_full_window &&
@@ -60,7 +79,8 @@ export function createSweepFields(loadScope) {
       deadlineInput.placeholder = estimate.deadline_hours;
       notices = () => createEstimateNotices(estimate, Number(deadlineInput.value || estimate.deadline_hours));
     } catch (error) {
-      notices = () => createNotice("warning", `The cost is unknown: ${error.message}.`);
+      const subject = error.status === 409 ? "It cannot start now" : "The cost is unknown";
+      notices = () => createNotice("warning", `${subject}: ${error.message}.`);
     }
     if (requestIndex < requestCount) return;
     deadlineInput.oninput = () => setChildren(cost, notices());

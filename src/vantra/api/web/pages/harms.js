@@ -12,7 +12,13 @@ import {
   createTable,
 } from "../components/elements.js";
 import { handleFilterError } from "../components/errors.js";
-import { UNMEASURED_REASONS, createHarmTable, createLoopFilter, createUnmeasuredNotice } from "../components/harms.js";
+import {
+  UNMEASURED_REASONS,
+  createHarmTable,
+  createIncompleteCountNotice,
+  createLoopFilter,
+  createUnmeasuredNotice,
+} from "../components/harms.js";
 import { loadPaginatedList } from "../components/pagination.js";
 import { capitalizeText } from "../format.js";
 import { watchSweepBoundaries } from "../live_status.js";
@@ -23,11 +29,15 @@ async function loadRanking(loop) {
     harms.length > 0
       ? createCard("Diagnosed channels", createHarmTable(harms))
       : createEmptyMessage("No harm in ordinary operation is measured for this selection.");
-  const [{ unmeasured_counts: counts }, list] = await Promise.all([
+  const [{ unmeasured_counts: counts, incomplete_count: incompleteCount }, list] = await Promise.all([
     getJson("harms", { loop, limit: 1 }),
     loadPaginatedList("harms", { loop }, renderItems),
   ]);
-  return [createUnmeasuredNotice("The harm is unknown", counts, loop), list];
+  return [
+    createIncompleteCountNotice(incompleteCount, "the harm may be larger than measured, or unknown"),
+    createUnmeasuredNotice("The harm is unknown", counts, loop),
+    list,
+  ];
 }
 
 function loadUnmeasuredPairs(loop) {

@@ -5,7 +5,12 @@ import { loadChangeNotice, loadCoverageNotice } from "../components/coverage.js"
 import { createHarmDiagnosisButton } from "../components/diagnosis.js";
 import { createCard, createEmptyMessage, createPageHeading, joinNodes } from "../components/elements.js";
 import { handleFilterError } from "../components/errors.js";
-import { createLoopFilter, createStateBadges, createUnmeasuredNotice } from "../components/harms.js";
+import {
+  createIncompleteCountNotice,
+  createLoopFilter,
+  createStateBadges,
+  createUnmeasuredNotice,
+} from "../components/harms.js";
 import { createIncompleteNotices, describeLimit, describeSustainedPushes } from "../components/limits.js";
 import { createPaginatedList } from "../components/pagination.js";
 import { createElement, setChildren } from "../dom.js";
@@ -56,11 +61,11 @@ function createLimitItem(limit) {
 
 async function loadLimits(loop) {
   const [limits, harms] = await Promise.all([getJson("limits", { loop }), getJson("harms", { loop, limit: 1 })]);
-  const { no_trials: _, incomplete = 0, ...undiagnosedCounts } = harms.unmeasured_counts;
+  const { no_trials: _, incomplete: _incomplete, ...undiagnosedCounts } = harms.unmeasured_counts;
   const renderItems = (items) => createCard("Limits", createElement("ul.limits", {}, items.map(createLimitItem)));
   return [
     createUnmeasuredNotice("No limit is known", undiagnosedCounts, loop),
-    createUnmeasuredNotice("The limits may be too wide", { incomplete }, loop),
+    createIncompleteCountNotice(harms.incomplete_count, "the limits may be too wide"),
     limits.length > 0
       ? createPaginatedList(limits, renderItems)
       : createEmptyMessage("No diagnosis recommends a narrower range for this selection."),

@@ -19,7 +19,14 @@ import {
   createResourceLinks,
   createTable,
 } from "../components/elements.js";
-import { describeAge, describeStopScope, describeSweepKind, describeSweepState } from "../descriptions.js";
+import {
+  computeSweepProgress,
+  describeAge,
+  describeStopScope,
+  describeSweepKind,
+  describeSweepState,
+  hasNoResult,
+} from "../descriptions.js";
 import { createElement, patchChildren } from "../dom.js";
 import {
   formatCount,
@@ -30,6 +37,7 @@ import {
   formatValues,
 } from "../format.js";
 import { watchLiveStatus } from "../live_status.js";
+import { session } from "../session.js";
 
 const MAX_LIVE_ROWS = 200;
 const ACTIONS_BY_STATE = { running: ["pause", "cancel"], paused: ["resume", "cancel"], cancelling: [] };
@@ -80,6 +88,13 @@ function createSweepNotices({ sweep, idle_reason: idleReason }) {
         createLink("undecided", {}, "See which look coupled"),
         ".",
       ),
+    hasNoResult(sweep) &&
+      createNotice(
+        "warning",
+        sweep.diagnosis
+          ? ["It has measured nothing. ", progress.incomplete_reasons.map((reason) => `${session.reasons[reason]?.cause ?? formatEnumValue(reason)} `)]
+          : ["It has decided no pair, and any earlier verdicts stay. ", createLink("undecided", {}, "See why"), "."],
+      ),
     progress.deadline_warning && createNotice("warning", progress.deadline_warning.message),
     sweep.diagnosis &&
       sweep.finished_at !== null &&
@@ -108,24 +123,28 @@ function createProgress(status) {
     ["Incomplete", formatCount(progress.undecided_count)],
   ];
   const origin = `Started ${formatTime(sweep.started_at)}${sweep.started_by && ` by ${sweep.started_by}`}`;
+  const fraction = computeSweepProgress(sweep) || 0;
+  const summary = `${formatCount(decidedCount)} of ${formatPlural(progress.pair_count, "pair")} ${sweep.diagnosis ? "diagnosed" : "decided"}`;
+  const isEstimated = sweep.diagnosis && sweep.finished_at === null;
+  const openCount = progress.pair_count - decidedCount - progress.undecided_count;
   return [
     createElement("progress", {
-      max: progress.pair_count || 1,
-      value: decidedCount,
-      "aria-label": "Decided pairs",
+      max: isEstimated ? 1 : progress.pair_count || 1,
+      value: isEstimated ? fraction : decidedCount,
+      "aria-label": isEstimated ? "Expected held time" : "Decided pairs",
     }),
     createElement(
       "p.muted",
       {},
-      `${formatCount(decidedCount)} of ${formatPlural(progress.pair_count, "pair")} decided. ${origin}.`,
+      `${isEstimated ? `About ${Math.floor(100 * fraction)}% of the held time is done. ` : ""}${summary}. ${origin}.`,
     ),
     createDefinitionList("statistics", [
       ...(sweep.diagnosis ? diagnosisCounts : verdictCounts),
       [
-        "Not measured",
+        isEstimated ? "Open" : "Not measured",
         progress.not_measured_count > 0 && !sweep.diagnosis
           ? createUndecidedLink(progress.not_measured_count, { reason: "sweep_cancelled" })
-          : formatCount(progress.pair_count - decidedCount - progress.undecided_count),
+          : formatCount(openCount),
       ],
       ["Loops held now", `${formatCount(heldLoopCount)} of ${formatCount(loopCount)}`],
       ["Held loop-hours", formatCount(progress.held_loop_hours)],
@@ -219,7 +238,7 @@ function createDiagnosisCard(status) {
       createElement(
         "div.controls",
         {},
-        ACTIONS_BY_STATE[sweep.state]?.map((action) => createSweepButton(action, sweep.id)),
+        ACTIONS_BY_STATE[sweep.state]?.map((action) => createSweepButton(action, sweep.id, "diagnosis")),
       ),
     )
   );

@@ -1,0 +1,176 @@
+"""The expected cost of a sweep, a retest, a diagnosis or an investigation.
+
+See journal/planned-estimates.md.
+"""
+
+import math
+from collections.abc import Collection, Mapping, Sequence
+from contextlib import suppress
+
+from vantra.coordinator.costs.dry_run_process import DryRunProcesses, RunDryRun
+from vantra.coordinator.costs.start_conditions import StartConditionReader
+from vantra.coordinator.diagnosis.service import DiagnosisService
+from vantra.coordinator.fleet_registry import FleetRegistry
+from vantra.coordinator.investigations.service import InvestigationService, validate_request
+from vantra.coordinator.membership.service_clock import ServiceClock
+from vantra.coordinator.sweeps.operations import (
+    SweepService,
+    describe_retest_delay,
+    select_deadline,
+    validate_deadline,
+    validate_join,
+)
+from vantra.coordinator.tasks import RunBlocking
+from vantra.diagnosis.cases import Case
+from vantra.fleet.topology import Topology
+from vantra.planning.costs.budgets import limit_cost
+from vantra.planning.costs.dry_run_jobs import DryRunJob
+from vantra.planning.costs.timeline import PlannedCost
+from vantra.planning.diagnoses.estimate import build_diagnosis_plan, estimate_typical_cost
+from vantra.planning.investigations.estimate import estimate_investigation
+from vantra.planning.sweep_calendar import SweepCalendar
+from vantra.planning.sweeps.deadline import add_active_seconds
+from vantra.planning.sweeps.estimate import estimate_scope
+from vantra.planning.sweeps.requests import validate_measurement_hours
+from vantra.planning.sweeps.scope import count_pairs, expand_scope, validate_scope
+from vantra.protocol.costs import InvestigationPlan
+from vantra.protocol.diagnoses import DiagnosisPlan, DiagnosisRequest
+from vantra.protocol.investigations import InvestigationRequest
+from vantra.protocol.sweeps import DailyInterval, PairScope, SweepCost, SweepEstimate
+from vantra.protocol.verdicts import ReceiverState, UndecidedReason
+from vantra.store.batching import BATCH_SIZE
+from vantra.store.receivers import ReceiverRepository
+from vantra.store.sweeps import SweepControl
+
+# A dry run analyzes each hold of each receiver, in about 30 ms. A larger retest resembles a sweep, and is
+# extrapolated from the last one.
+MAX_DRY_RUN_HOLD_COUNT = 400
+# Each diagnosed channel takes up to 3 s. Over more of them, the errors of their typical costs average out.
+MAX_DRY_RUN_TARGET_COUNT = 6
+
+
+def _count_expected_holds(topology: Topology, receivers: Collection[str], cost: SweepCost) -> int:
+    loops = (topology.loops[x] for x in receivers)
+    return sum(
+        math.ceil(cost.loops[x.id].held_seconds / x.get_max_hold_seconds(topology.settings)) for x in loops
+    )
+
+
+class EstimateService:
+    """Raises what the request that starts the work would."""
+
+    def __init__(
+        self,
+        fleets: FleetRegistry,
+        sweeps: SweepService,
+        diagnoses: DiagnosisService,
+        investigations: InvestigationService,
+        receivers: ReceiverRepository,
+        conditions: StartConditionReader,
+        clock: ServiceClock,
+        run_blocking: RunBlocking,
+    ) -> None:
+        self.conditions = conditions
+        self.run_dry_run: RunDryRun = DryRunProcesses().run_job  # Virtual time replaces it.
+        self._fleets = fleets
+        self._sweeps = sweeps
+        self._diagnoses = diagnoses
+        self._investigations = investigations
+        self._receivers = receivers
+        self._clock = clock
+        self._run_blocking = run_blocking
+
+    async def estimate_sweep(
+        self,
+        scope: PairScope | None,
+        deadline_seconds: float | None,
+        measurement_hours: tuple[DailyInterval, ...] = (),
+    ) -> SweepEstimate:
+        """Estimate a retest of `scope`, or else a full sweep."""
+        topology, run_blocking = (await self._fleets.load_current()).topology, self._run_blocking
+        (control, _), now, senders = (
+            await self._sweeps.repository.load_control(),
+            self._clock.get_time(),
+            None,
+        )
+        if scope:
+            await run_blocking(validate_scope, topology, scope)
+            senders = await run_blocking(expand_scope, topology, scope)
+            validate_join(control.active_sweep, deadline_seconds, measurement_hours)
+        if deadline_seconds is not None:
+            validate_deadline(topology, deadline_seconds)
+        validate_measurement_hours(control.policy, measurement_hours, now)
+        previous = None
+        with suppress(LookupError):
+            previous = await self._sweeps.repository.load_measured_sweep()
+        cost, planned = await run_blocking(estimate_scope, topology, senders, previous), None
+        if senders and _count_expected_holds(topology, senders, cost) <= MAX_DRY_RUN_HOLD_COUNT:
+            planned = await self._run_job(topology, control, senders, ())
+        if planned:
+            held_seconds, seconds, reasons = planned.held_seconds, planned.duration_seconds, planned.reasons
+        else:
+            budgets = await self.conditions.load_budgets(control.policy, is_for_incident=bool(scope))
+            cost, limited_loops, _ = await run_blocking(limit_cost, cost, budgets, True)
+            held_seconds, seconds = sum(x.held_seconds for x in cost.loops.values()), cost.active_seconds
+            reasons = (UndecidedReason.HOLD_BUDGET,) * bool(limited_loops)
+        calendar = SweepCalendar(control.policy, self._clock.get_unix_offset(), measurement_hours)
+        end = await run_blocking(add_active_seconds, calendar, now, seconds)
+        return SweepEstimate(
+            sum(map(len, senders.values())) if senders else await run_blocking(count_pairs, topology),
+            held_seconds / 3600,
+            seconds / 3600,
+            select_deadline(control.policy, deadline_seconds) / 3600,
+            previous.sweep_id if previous else None,
+            end and (end - now) / 3600,
+            calendar.find_window(now, topology.settings.max_hold_seconds) is not None,
+            planned and planned.round_count,
+            planned and planned.open_count,
+            reasons,
+            describe_retest_delay(control) if scope else None,
+        )
+
+    async def plan_diagnosis(self, request: DiagnosisRequest) -> DiagnosisPlan:
+        topology, cases, amplitudes = await self._diagnoses.load_estimated_cases(request)
+        control, _ = await self._sweeps.repository.load_control()
+        cost = None
+        if sum(len(case.targets) for case in cases) <= MAX_DRY_RUN_TARGET_COUNT:
+            cost = await self._run_job(topology, control, {}, cases)
+        if cost is None:
+            budgets = await self.conditions.load_budgets(control.policy, is_for_incident=True)
+            cost = await self._run_blocking(estimate_typical_cost, topology, cases, budgets)
+        return await self._run_blocking(build_diagnosis_plan, cases, amplitudes, cost)
+
+    async def plan_investigation(self, request: InvestigationRequest) -> InvestigationPlan:
+        topology = (await self._fleets.load_current()).topology
+        validate_request(topology, request)
+        case = await self._investigations.load_case(topology, request)
+        part = topology.select_neighborhood(request.loop, *case.requested_senders)
+        conditions = await self.conditions.load_conditions(topology, part, await self._sweeps.get_policy())
+        return await self._run_blocking(estimate_investigation, part, case, conditions)
+
+    async def _run_job(
+        self,
+        topology: Topology,
+        control: SweepControl,
+        senders: Mapping[str, Collection[str]],
+        cases: Sequence[Case],
+    ) -> PlannedCost | None:
+        receivers = sorted({*senders, *(x.receiver for case in cases for x in case.verdicts)})
+        part = await self._run_blocking(
+            lambda: topology.select_neighborhood(*receivers, *(case.sender.id for case in cases))
+        )
+        states: dict[str, ReceiverState] = {}
+        for start in range(0, len(receivers), BATCH_SIZE):
+            batch = await self._receivers.load_receivers(receivers[start : start + BATCH_SIZE])
+            states |= {x.receiver: x.state for x in batch if x.state}
+        return await self.run_dry_run(
+            DryRunJob(
+                part.fleet,
+                part.omitted_loop_count,
+                states,
+                await self.conditions.load_conditions(topology, part, control.policy),
+                control.next_sweep_id,
+                {receiver: sorted(row) for receiver, row in senders.items()},
+                cases,
+            )
+        )

@@ -1,0 +1,79 @@
+"""The cost of an investigation, from planning the rounds of its two usual courses."""
+
+from msgspec.structs import replace
+
+from vantra.experiment.demand import compute_held_limit
+from vantra.experiment.lag import Lag
+from vantra.fleet.topology import Topology
+from vantra.investigation.cases import Case
+from vantra.investigation.ranking import Suspect
+from vantra.investigation.search import MAX_ROUND_COUNT, Attempt, Search, Tests
+from vantra.planning.costs.timeline import RoundTimeline, StartConditions
+from vantra.planning.investigations.planner import InvestigationPlanner, InvestigationRound
+from vantra.protocol.costs import InvestigationPlan
+
+ASSUMED_EFFECT = 10.0  # In noise units. A weaker cause takes a longer train, up to the hold cap.
+FIRST_ATTEMPT_SHARE = 1 / 3  # Of the false-alarm rate.
+HOLD_TEST_ROUND_COUNT = 2
+
+
+class _Course:
+    def __init__(self, topology: Topology, case: Case, conditions: StartConditions) -> None:
+        self.timeline = RoundTimeline(topology, conditions)
+        self.unheld_ids = sorted(case.senders, key=lambda x: x not in case.map_effects)
+        self._case = case
+        self._held_limit = compute_held_limit(topology) if topology.settings.max_held_fraction < 1 else None
+
+    def add_round(self, step: Search | Tests) -> InvestigationRound | None:
+        request = replace(self.timeline.build_request(0, 0), held_limit=self._held_limit)
+        if planned := InvestigationPlanner(self._case, request, ()).plan_round(step):
+            self.timeline.add_round(planned.plan)
+            held_ids = {hold.loop for hold in planned.plan.holds}
+            self.unheld_ids = [x for x in self.unheld_ids if x not in held_ids]
+        return planned
+
+    def add_search(self, is_long: bool) -> bool:
+        """Return whether it holds a neighbor for the first time."""
+        count = len(self.unheld_ids)
+        self.add_round(Search(list(dict.fromkeys([*self.unheld_ids, *self._case.senders])), is_long))
+        return len(self.unheld_ids) < count
+
+
+def _build_attempt(case: Case, sender: str) -> Attempt:
+    """Its suspect harms the channel that the most neighbors reach, under its first probe."""
+    channel = max(
+        (x for x in case.channels if sender in case.sender_ids_by_channel[x.id]),
+        key=lambda x: len(case.sender_ids_by_channel[x.id]),
+    )
+    probe = case.senders[sender].list_probes()[0]
+    positions = {name: float(level == "high") - float(level == "low") for name, level in probe.items()}
+    suspect = Suspect(sender, channel.id, ASSUMED_EFFECT, positions, Lag(channel.lag_seconds), 1.0, 1)
+    level = FIRST_ATTEMPT_SHARE * case.settings.false_alarm_rate
+    return Attempt(suspect, "push", level, level, 1)
+
+
+def estimate_investigation(topology: Topology, case: Case, conditions: StartConditions) -> InvestigationPlan:
+    """`topology` has the loops of `case`, which must have a sender."""
+    with_cause, without_cause = _Course(topology, case, conditions), _Course(topology, case, conditions)
+    sender, pairs = with_cause.unheld_ids[0], {case.receiver.id: list(case.senders)}
+    with_cause.add_search(is_long=False)
+    first = with_cause.timeline.summarize_cost(pairs)
+    attempt = _build_attempt(case, sender)
+    for _ in range(0 if with_cause.add_round(Tests([attempt], [])) else HOLD_TEST_ROUND_COUNT):
+        with_cause.add_round(Tests([], [replace(attempt, method="hold")]))
+    without_cause.add_search(is_long=False)
+    for _ in range(MAX_ROUND_COUNT - 1):
+        if not (without_cause.add_search(is_long=True) and without_cause.unheld_ids):
+            break
+    found = with_cause.timeline.summarize_cost({})
+    unheld_pairs = {case.receiver.id: without_cause.unheld_ids} if without_cause.unheld_ids else {}
+    cleared = without_cause.timeline.summarize_cost(unheld_pairs)
+    return InvestigationPlan(
+        len(case.senders),
+        first.duration_seconds / 3600 if first.round_count else None,
+        found.held_seconds / 3600,
+        found.duration_seconds / 3600,
+        cleared.held_seconds / 3600,
+        cleared.duration_seconds / 3600,
+        cleared.reasons,
+    )
