@@ -4,6 +4,7 @@ import math
 from collections.abc import Callable, Iterable
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from vantra.detection.evidence import (
@@ -67,6 +68,21 @@ class ChannelState:
         self.tests: Table = np.frombuffer(bytearray(model.tests), TEST_DTYPE)
         self._keys = self.tests["sender"].astype(np.int64) << 16 | self.tests["probe"]
         self._found_tests: dict[bytes, tuple[NDArray[np.intp], NDArray[np.bool_]]] = {}  # By the looks.
+
+    def copy_state(self) -> "ChannelState":
+        """Return a channel whose model can change without changing this one. Its tests are read-only."""
+        other, model = object.__new__(ChannelState), self.model
+        vars(other).update(vars(self))
+        other.model = replace(
+            model,
+            segments=list(map(replace, model.segments)),
+            neighbors={sender: replace(neighbor) for sender, neighbor in model.neighbors.items()},
+            noise=replace(model.noise),
+            sensor=replace(model.sensor),
+        )
+        other.tests = self.tests.view()
+        other.tests.flags.writeable = False
+        return other
 
     def find_tests(self, looks: Table) -> tuple[NDArray[np.intp], NDArray[np.bool_]]:
         """Return the index of each look's test, and whether that test exists. Callers share the arrays."""

@@ -92,11 +92,12 @@ class Ledger:
         """Return, by sender index, the one test through which an open pair is to be confirmed."""
         ranked, has_suspect = [], np.zeros(len(self.pairs), bool)
         for channel in self.channels:
-            has_suspect |= self.mark_senders(channel, channel.tests["is_suspect"]) & self.is_open
+            has_suspect[channel.tests["sender"][channel.tests["is_suspect"]]] = True
+        has_suspect &= self.is_open
         for index, channel in enumerate(self.channels if has_suspect.any() else ()):
             tests = channel.tests
             is_candidate = tests["is_suspect"] | (tests["score"] > VISIBLE_SCORE)
-            for row in (is_candidate & has_suspect[tests["sender"]]).nonzero()[0].tolist():
+            for row in (is_candidate & has_suspect.take(tests["sender"])).nonzero()[0].tolist():
                 test = tests[row]
                 sender, probe, _, _, score = test.item()[:5]
                 pair, failure_count = self.pairs[sender], int(test["failure_count"])

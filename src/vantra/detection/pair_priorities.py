@@ -21,7 +21,8 @@ def list_pair_priorities(ledger: Ledger, state: ReceiverState) -> tuple[int, ...
     for verdict in state.verdicts:
         if (index := indexes.get(verdict.sender)) is not None:
             # A known coupling waits for its turn, or its weekly trains would keep other pairs off the map.
-            has_response[index] &= not verdict.coupled
+            if verdict.coupled:
+                has_response[index] = False
             if verdict.sweep_id != state.sweep_id and not verdict.is_withdrawn:
                 priorities[index] = verdict.sweep_id
     for sender, start in evidence.carried_since.items():

@@ -1,5 +1,6 @@
 """Apply one hold's observation to its receiver's evidence."""
 
+import functools
 import math
 from collections.abc import Collection
 
@@ -162,6 +163,8 @@ class _HoldAnalyzer:
 
     def _count_interrupted_washouts(self) -> None:
         """An owner who vetoes more often than a washout lasts must not keep a pair open."""
+        if not (self.observation.abort_reason or self.voids):
+            return
         ledger, is_vetoed = self.ledger, dict[int, bool]()
         for experiment in self.context.round_index.list_reaching_experiments(ledger.loop.id):
             sender = ledger.sender_indexes.get(experiment.sender)
@@ -300,26 +303,28 @@ class _HoldAnalyzer:
 
         The segment has no pulse that ended before the observation, so a hold counts from the last of those.
         """
-        planned, indexes = self.context.round_index.holds, self.ledger.sender_indexes
-        reported = {
-            x.sender: x.sender_hold
-            for x in self.pushes
-            if isinstance(x, CompletedPush) and x.sender_hold[0] < x.start
-        }
-        experiments = self.context.round_index.experiments
-        failed = {experiments[x].sender for x in self.voids}
-        holds = {
-            x: (reported[x][0] if x in reported else planned[x].start, planned[x].end)
-            for x in indexes
-            if x in planned and x not in failed
-        }
+        index, holds = self.context.round_index, {}
+        failed = {index.experiments[x].sender for x in self.voids}
+        for sender_id, sender in self.ledger.sender_indexes.items():
+            planned = None if sender_id in failed else index.holds.get(sender_id)
+            if reported := self._reported_holds.get(sender_id):
+                start, end = reported[0], planned.end if planned else reported[1]
+            elif planned:
+                start, end = planned.start, planned.end
+            else:
+                continue
+            holds[sender] = max(start, self._earlier_push_ends.get(sender_id, start)), end
+        return holds
+
+    @functools.cached_property
+    def _reported_holds(self) -> dict[str, tuple[float, float]]:
+        pushes = (x for x in self.pushes if isinstance(x, CompletedPush))
+        return {x.sender: x.sender_hold for x in pushes if x.sender_hold[0] < x.start}
+
+    @functools.cached_property
+    def _earlier_push_ends(self) -> dict[str, float]:
         reaching = self.context.round_index.list_reaching_experiments(self.observation.loop)
-        push_ends = {x.sender: x.end for x in reaching if x.end <= self.observation.start}
-        return {
-            indexes[x]: (max(start, push_ends.get(x, start)), end)
-            for x, (start, end) in (reported | holds).items()
-            if x in indexes
-        }
+        return {x.sender: x.end for x in reaching if x.end <= self.observation.start}
 
     def _record_looks(self, channel: ChannelState, validated: ValidatedSegment, pending: set[int]) -> None:
         ledger, segment = self.ledger, validated.segment

@@ -3,6 +3,7 @@
 The parts fill in the order in which pairs get their first verdicts, and a pair stays in its part.
 """
 
+import functools
 import math
 import zlib
 from operator import attrgetter
@@ -37,7 +38,7 @@ def encode_parts(state: ReceiverState, old_parts: VerdictParts) -> VerdictParts:
     for verdict in remaining.values():
         next(group for group in groups if len(group) < capacity).append(verdict)
     parts = tuple(
-        old_part if group == old_group else _encode_part(group)
+        old_part if tuple(group) == old_group else _encode_part(group)
         for group, old_group, old_part in zip(groups, old_groups, old_parts, strict=True)
     )
     return parts if sum(map(len, parts)) <= MAX_TOTAL_BYTES else EMPTY_PARTS
@@ -84,5 +85,6 @@ def _encode_part(verdicts: list[Verdict]) -> bytes:
     return compress_value(_PART_CODEC.encode(verdicts)) if verdicts else b""
 
 
-def decode_part(part: bytes) -> list[Verdict]:
-    return _PART_CODEC.decode(decompress_value(part)) if part else []
+@functools.lru_cache(maxsize=PART_COUNT)  # A save compares its verdicts with those that it has loaded.
+def decode_part(part: bytes) -> tuple[Verdict, ...]:
+    return tuple(_PART_CODEC.decode(decompress_value(part))) if part else ()

@@ -83,15 +83,11 @@ def mark_abrupt_changes(
 
 def list_events(channel: ChannelState, fits: Sequence[SegmentFit]) -> list[Events]:
     """Return the abrupt changes and the fitted level shifts."""
-    min_variance = compute_min_event(channel) ** 2
-    return [
-        Events(
-            x.segment,
-            x.design.times,
-            mark_abrupt_changes(channel, x) | (x.extras[kalman.SHIFTS] * x.design.scale**2 > min_variance),
-        )
-        for x in fits
-    ]
+    history = [Events(x.segment, x.design.times, mark_abrupt_changes(channel, x)) for x in fits]
+    for fit, (_, _, is_event) in zip(fits, history, strict=True):
+        if fit.disturbance_count:
+            is_event |= fit.extras[kalman.SHIFTS] * fit.design.scale**2 > compute_min_event(channel) ** 2
+    return history
 
 
 def _weigh_events(channel: ChannelState, fit: SegmentFit, indexes: IndexArray) -> FloatArray:

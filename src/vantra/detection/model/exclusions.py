@@ -56,7 +56,8 @@ def _compute_refit_margins(fit: Measurement, history: History) -> FloatArray:
     previous, current = (
         np.minimum(x.astype(float), 1e30) for x in (history.tests["error"], fit.errors[:, 0])
     )
-    margins = np.interp((previous / current) ** 2, (1.0, screening.MIN_GROWTH), (screening.REFIT_MARGIN, 0.0))
+    fractions = (screening.MIN_GROWTH - (previous / current) ** 2) / (screening.MIN_GROWTH - 1)
+    margins = screening.REFIT_MARGIN * np.minimum(np.maximum(fractions, 0.0), 1.0)
     return np.asarray(margins * (history.tests["first_deflection"] > 0))
 
 
@@ -70,7 +71,7 @@ def measure_exclusions(channel: ChannelState, fit: Measurement, history: History
     deflections, scores = sizes / errors, np.abs(fit.effects) / errors
     ranges = family.ranges * (~fit.is_partial[:, None] | is_bounded)
     is_stated = is_bounded & (family.ranges & (planned & int(~LagRange.DELAYED)) > 0)
-    least, first = deflections[:, is_stated].min(axis=1), history.tests["first_deflection"]
+    least, first = deflections.compress(is_stated, axis=1).min(axis=1), history.tests["first_deflection"]
     first = np.where(first > 0, first, least * (least >= screening.MIN_DEFLECTION))
     # Pulses are not sized for the other ranges, so their weaker members have no share of the first look.
     has_share = (first > 0)[:, None] & ((family.ranges & planned > 0) | (deflections >= first[:, None]))
@@ -86,14 +87,18 @@ def measure_exclusions(channel: ChannelState, fit: Measurement, history: History
     is_excluded = (scores + margins < deflections) & ((first > 0) & history.is_measured)[:, None]
     is_retained = scores + RETAINED_MARGIN_FRACTION * screening.compute_first_margin(miss_rate) < deflections
     is_pending, deficits = (ranges & planned > 0) & ~is_excluded, np.zeros(sizes.shape)
-    deficits[is_pending] = screening.compute_deficits(
-        scores[is_pending], deflections[is_pending], first[is_pending.nonzero()[0]], miss_rate
-    ) / screening.compute_first_deficit(miss_rate)
+    if len((pending := is_pending.nonzero())[0]):
+        added = screening.compute_deficits(
+            scores[pending], deflections[pending], first[pending[0]], miss_rate
+        )
+        deficits[pending] = added / screening.compute_first_deficit(miss_rate)
     return Exclusions(
         scores,
         deflections,
         first,
-        (np.clip((scores + margins)[:, is_stated], 1e-9, 1e30) * errors[:, is_stated]).max(axis=1),
+        (np.minimum(np.maximum(scores + margins, 1e-9), 1e30) * errors)
+        .compress(is_stated, axis=1)
+        .max(axis=1),
         is_excluded,
         np.where(is_retained, was_open, ranges) * ~is_excluded,
         _mark_certain(fit, planned) & is_relative,

@@ -4,7 +4,6 @@ The model learns from each segment once, in their order, and marks it as fitted.
 the same whether it is computed at once, after every segment, or any number of times.
 """
 
-import copy
 import math
 from collections.abc import Collection, Sequence
 from typing import NamedTuple
@@ -39,14 +38,9 @@ class _Fitter:
     """Owns a copy of the prior's model, to which it adds segments."""
 
     def __init__(self, prior: ChannelState) -> None:
-        self.channel, model = copy.copy(prior), prior.model
-        self.model = self.channel.model = replace(
-            model,
-            segments=[],
-            neighbors={sender: replace(neighbor) for sender, neighbor in model.neighbors.items()},
-            noise=replace(model.noise),
-            sensor=replace(model.sensor),
-        )
+        self.channel = prior.copy_state()
+        self.model = self.channel.model
+        self.model.segments = []
         self.is_refit = False
         self._fits: dict[float, SegmentFit | None] = {}  # By the start of a segment, under `_fitted_state`.
         self._fitted_state: object = None
@@ -93,7 +87,7 @@ class _Fitter:
         if not channel.is_calibrated and np.isfinite(channel.tests["error"]).all():
             return True
         for fit in self.fit_segments(self.model.segments[-1:]) if noise.fitted_count else ():
-            changes = np.diff(fit.residuals) * fit.design.scale
+            changes = (fit.residuals[1:] - fit.residuals[:-1]) * fit.design.scale
             # These readings alone would raise the noise unit by a fifth.
             noise.is_stale |= bool(
                 changes @ changes / 2 > (len(changes) + noise.fitted_count / 2) * noise.unit**2

@@ -1,5 +1,6 @@
 """Find the changes of level and of spread that the fit of one hold leaves unexplained."""
 
+import bisect
 import math
 from collections.abc import Sequence
 
@@ -103,6 +104,7 @@ class HoldResiduals:
             times, self._values = times[order], np.append(self._values, codes - segment.baseline)[order]
             is_isolated = np.append(is_isolated, np.ones(len(codes), bool))[order]
         self._times, self._is_isolated = times[1:], is_isolated[1:]
+        self._time_list = self._times.tolist()  # A search for one time is faster in it.
         self._has_isolated_values = bool(np.count_nonzero(self._is_isolated))
         self._min_step = max(EVENT_SCORE * math.sqrt(2) * channel.quiet_scale, min_event)
         self._changes, self._scales = measure_changes(self._values, compute_min_scale(channel))
@@ -119,7 +121,7 @@ class HoldResiduals:
 
     def get_scale(self, end: float) -> float:
         """Return the noise of the last readings before `end`; infinite if they are too few."""
-        return self._scales.item(self._times.searchsorted(end))
+        return self._scales.item(bisect.bisect_left(self._time_list, end))
 
     def compute_level(self, time: float) -> float:
         """Return the level of the readings nearest to `time`, without the fitted responses."""
@@ -181,6 +183,7 @@ class HoldResiduals:
 
     def has_noise_returned(self, start: float) -> bool:
         """Return whether noise far above that of the last readings begins at `start`."""
-        first, last = self._times.searchsorted([start, start + self._rise_seconds], "right").tolist()
+        first = bisect.bisect(self._time_list, start)
+        last = bisect.bisect(self._time_list, start + self._rise_seconds)
         limit = EVENT_SCORE * math.sqrt(2) * self.get_scale(start)
         return sum(x > limit for x in self._changes[first:last].tolist()) >= MIN_RETURN_COUNT

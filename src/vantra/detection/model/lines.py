@@ -73,7 +73,9 @@ def find_lines(segments: Sequence[Segment], trial_seconds: float, unit: float) -
             np.abs(rfft(np.bincount(cells, changes).astype(np.float32), size)[: width * BAND_COUNT + 1]) ** 2
         )
         bands = powers[:-1].reshape(BAND_COUNT, width)
-        levels = np.repeat(np.median(bands[:, ::OVERSAMPLING], axis=1) / math.log(2), width)
+        ordered = np.sort(bands[:, ::OVERSAMPLING])
+        medians = (ordered[:, ordered.shape[1] // 2] + ordered[:, (ordered.shape[1] - 1) // 2]) / 2
+        levels = (medians / math.log(2)).repeat(width)
         # In the first band the noise may rise like a random walk's, though not above the local mean.
         walk = levels[0] * (width / 2 / np.arange(1, width + 1)) ** 2
         levels[:width] = np.maximum(levels[0], np.minimum(walk, uniform_filter1d(bands[0], width // 4 + 1)))

@@ -82,26 +82,22 @@ def list_looks(channel: ChannelState, fits: Sequence[SegmentFit], indexes: Index
     """Return the looks in `fits` at the tests at `indexes`."""
     positions = np.full(len(channel.tests), -1)
     positions[indexes] = np.arange(len(indexes))
-    rows, spreads, disturbed = list[float](), [], list[bool]()  # Of all looks in `fits`.
+    rows, spreads = list[float](), []
     for fit_index, fit in enumerate(fits):
         design, last_time = fit.design, fit.design.times.item(-1)
         tests, is_found = channel.find_tests(design.looks)
+        tests = positions[tests]
+        looks = (is_found & (design.owners[: len(tests)] != NO_INDEX) & (tests >= 0)).nonzero()[0]
+        spreads.append(measure_spreads(fit, channel.model.noise.unit, looks))
         tails = {look: last_time - end for look, _, end, _ in reversed(design.pulses.tolist())}
-        columns = zip(positions[tests].tolist(), is_found.tolist(), design.owners.tolist(), strict=False)
-        for look, (test, has_test, owner) in enumerate(columns):
-            rows += test if has_test and owner != NO_INDEX else -1, fit_index, look, tails.get(look, 0.0)
-        spreads.append(measure_spreads(fit, channel.model.noise.unit))
+        is_disturbed = [False] * len(tests)
         if fit.disturbance_count:
-            disturbed += (mark_disturbances(fit, 0.0, True).dot(design.own_lag_responses) > 1 / 2).tolist()
-        else:
-            disturbed += [False] * len(tests)
-    table = np.array(rows, float).reshape(-1, 4)
-    table = table[is_valid := table[:, 0] >= 0].T
+            is_disturbed = (mark_disturbances(fit, 0.0, True).dot(design.own_lag_responses) > 1 / 2).tolist()
+        for look in looks.tolist():
+            rows += tests.item(look), fit_index, look, is_disturbed[look], tails.get(look, 0.0)
+    table = np.array(rows, float).reshape(-1, 5).T
     tests, fit_indexes, looks = table[:3].astype(np.intp)
-    is_disturbed = np.array(disturbed, bool)[is_valid]
-    return LookTable(
-        fits, tests, fit_indexes, looks, np.concatenate(spreads)[is_valid], is_disturbed, table[3]
-    )
+    return LookTable(fits, tests, fit_indexes, looks, np.concatenate(spreads), table[3] > 0, table[4])
 
 
 def _summarize_spreads(sums: FloatArray) -> Spreads:

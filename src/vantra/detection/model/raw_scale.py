@@ -45,7 +45,7 @@ MIN_GAIN_CHANGE_COUNT = 8
 MIN_GAIN_RATIO = 20.0
 MAX_GAIN_MISMATCH = 1 / 3  # Of the logarithm of the level's factor, relative to the noise's.
 MIN_RESIDUAL_FRACTION = 1 / 3  # Of the changes. A fit leaves more of noise, and less of responses.
-_DECAYS = np.linspace(0, 1, 11).tolist()
+_DECAYS = np.linspace(0, 1, 11)[:, None]
 
 
 class RawScale(NamedTuple):
@@ -143,7 +143,7 @@ def _list_pairs(channel: ChannelState) -> list[FloatArray]:
     parts = [mark_undisturbed_changes(x) for x in channel.model.segments]
     pairs = np.concatenate([(changes[:-1], changes[1:]) for changes, _ in parts], axis=1)
     marks = np.concatenate([x[:2, :-1] & x[:2, 1:] for _, x in parts], axis=1)
-    return [pairs[:, is_marked] for is_marked in marks]
+    return [pairs.compress(is_marked, axis=1) for is_marked in marks]
 
 
 def _has_noise(channel: ChannelState) -> bool:
@@ -159,7 +159,10 @@ def is_unverified_lattice(channel: ChannelState, segment: Segment) -> bool:
 
     The two may be error codes as well as the levels of a quantized sensor.
     """
-    values, counts = np.unique(segment.get_readings()[1], return_counts=True)
+    readings = segment.get_readings()[1]
+    if len(set(readings.tolist())) > 2 + (1 - DOMINANT_FRACTION) * len(readings):
+        return False
+    values, counts = np.unique(readings, return_counts=True)
     indexes = counts.argsort()[-2:]
     if counts[indexes].sum() <= DOMINANT_FRACTION * counts.sum() or not (step := np.ptp(values[indexes])):
         return False
@@ -173,12 +176,9 @@ def is_unverified_lattice(channel: ChannelState, segment: Segment) -> bool:
 
 def _estimate_decay_scale(channel: ChannelState, min_count: int) -> float:
     """Return the scale of what a decay leaves of the changes; infinite with fewer than `min_count`."""
-    scales = (
-        _estimate_median_scale(pairs[1] - decay * pairs[0])
-        for pairs in _list_pairs(channel)
-        if pairs.shape[1] >= min_count
-        for decay in _DECAYS
-    )
+    remainders = (np.abs(x[1] - _DECAYS * x[0]) for x in _list_pairs(channel) if x.shape[1] >= min_count)
+    medians = (float(np.sort(x)[:, x.shape[1] // 2].min()) for x in remainders)
+    scales = (x / MEDIAN_DEVIATION / math.sqrt(2) for x in medians)
     return max(min(scales, default=math.inf), compute_min_scale(channel))
 
 
@@ -212,10 +212,11 @@ def bound_operating_unit(channel: ChannelState) -> float:
 def measure_raw_scale(channel: ChannelState) -> RawScale:
     """Return the scale of the changes that no immediate response can reach; infinite if they are too few."""
     scales, quiet_scale = [RawScale(math.inf, math.inf)], math.inf
+    min_scale = compute_min_scale(channel)
     parts = map(_list_undisturbed_changes, channel.model.segments)
     for changes in map(np.concatenate, zip(*parts, strict=True)):
         if len(changes) >= MIN_CHANGE_COUNT:
-            scale = estimate_scale(channel, changes)
+            scale = max(_estimate_median_scale(changes), min_scale)
             ratio = MAX_SCALE_RATIO ** math.sqrt(max(1.0, PRECISE_COUNT / len(changes)))
             scales.append(RawScale(ratio * scale, scale))
             quiet_scale = min(quiet_scale, scale * math.exp(1.5 * MEDIAN_ERROR / math.sqrt(len(changes))))

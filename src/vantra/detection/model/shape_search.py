@@ -204,6 +204,11 @@ class SpreadModel:
         return np.asarray(self._is_used @ -np.log(pushed + calm / 4 + MIN_RESPONSE_RATE * disturbed + 1e-300))
 
 
+def _join_lags(rises: FloatArray, falls: FloatArray) -> FloatArray:
+    """Return a table of shapes. One argument is a table of lags, and the other is one lag."""
+    return np.hstack(np.broadcast_arrays(rises, falls))
+
+
 class ShapeSearch:
     def __init__(self, compute_costs: ComputeCosts, trial_seconds: float) -> None:
         self._compute_costs, self._trial_seconds = compute_costs, trial_seconds
@@ -237,7 +242,7 @@ class ShapeSearch:
         return shape, float(costs[best])
 
     def search_symmetric(self, start: FloatArray) -> tuple[FloatArray, float]:
-        shape = self.select_shape([start, *np.tile(_RISES * self._trial_seconds, 2)])[0]
+        shape = self.select_shape(np.vstack([start, np.tile(_RISES * self._trial_seconds, 2)]))[0]
         return self.refine_shape(shape, is_symmetric=True)
 
     def search_asymmetric(
@@ -249,7 +254,7 @@ class ShapeSearch:
         delays = delays[delays <= compute_longest_release(max_hold_seconds, self._trial_seconds)]
         falls = np.vstack([falls, np.column_stack([np.zeros(len(delays)), delays])])
         starts = sorted({tuple(start[:2]), tuple(symmetric[:2])})
-        shapes = [*((*x, *y) for x in starts for y in falls), *((*x, *start[2:]) for x in rises)]
-        shape = self.select_shape([start, symmetric, *shapes])[0]
-        shape = self.select_shape([shape, *((*x, *shape[2:]) for x in rises)])[0]
-        return self.refine_shape(self.select_shape([shape, *((*shape[:2], *x) for x in falls)])[0])
+        shapes = [*(_join_lags(np.array(x), falls) for x in starts), _join_lags(rises, start[2:])]
+        shape = self.select_shape(np.vstack([start, symmetric, *shapes]))[0]
+        shape = self.select_shape(np.vstack([shape, _join_lags(rises, shape[2:])]))[0]
+        return self.refine_shape(self.select_shape(np.vstack([shape, _join_lags(shape[:2], falls)]))[0])

@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from vantra.detection.arrays import IndexArray
 from vantra.detection.model.events import mark_exploration
 from vantra.detection.model.kalman import MEDIAN_DEVIATION
 from vantra.detection.model.regression import MIN_RESPONSE_RATE, SegmentFit
@@ -22,34 +23,28 @@ _LOWER_QUARTILE = 0.1015  # Of a squared standard normal variable.
 def _score_changes(
     squares: FloatArray,
     responses: FloatArray,
+    looks: IndexArray,
     null_variance: float,
-    ratios: tuple[float, float],
+    min_effect: float,
     outlier_rate: float,
 ) -> FloatArray:
-    """Return the sums of `measure_spreads`. `ratios` are its two rises, relative to `null_variance`."""
-    sums = np.zeros((responses.shape[1], 4))
-    for index in range(len(squares)):
-        square = squares[index] / null_variance
-        for look in range(responses.shape[1]):
+    """Return the sums of `measure_spreads` for the columns `looks` of `responses`."""
+    sums, larger = np.zeros((len(looks), 4)), (VARIANCE_FACTOR * min_effect) ** 2 / null_variance
+    # The rise to find may be small beside `null_variance`, and then no look shows much either way.
+    smaller = min(max(larger * SMALLER_FRACTION**2, MIN_VARIANCE_RATIO), larger)
+    for row, look in enumerate(looks):
+        for index in range(len(squares)):
             weight = responses[index, look] ** 2 + responses[index + 1, look] ** 2
             if weight > 0.01:
-                for column, ratio in ((0, ratios[0]), (3, ratios[1])):
+                square = squares[index] / null_variance
+                for column, ratio in ((0, larger), (3, smaller)):
                     variance = 1 + ratio * weight
                     odds = np.sqrt(variance) * np.exp(square / 2 * (1 / variance - 1))
-                    sums[look, column] -= np.log((1 - outlier_rate) * odds + outlier_rate)
-                sums[look, 1] += square - 1
-                sums[look, 2] += weight
-    for look in range(len(sums)):
-        sums[look, 1] *= null_variance
+                    sums[row, column] -= np.log((1 - outlier_rate) * odds + outlier_rate)
+                sums[row, 1] += square - 1
+                sums[row, 2] += weight
+        sums[row, 1] *= null_variance
     return sums
-
-
-def _score_looks(fit: SegmentFit, squares: FloatArray, responses: FloatArray, variance: float) -> FloatArray:
-    ratio = (VARIANCE_FACTOR * fit.model.min_effect) ** 2 / variance
-    outlier_rate = min(MIN_RESPONSE_RATE + 2 * fit.model.disturbance_rate, 0.5)
-    # The rise to find may be small beside `variance`, and then no look shows much either way.
-    ratios = ratio, min(max(ratio * SMALLER_FRACTION**2, MIN_VARIANCE_RATIO), ratio)
-    return _score_changes(squares, responses, variance, ratios, outlier_rate)
 
 
 def _measure_reference(fit: SegmentFit, squares: FloatArray, look: int) -> float:
@@ -68,8 +63,8 @@ def _measure_reference(fit: SegmentFit, squares: FloatArray, look: int) -> float
     return float(np.sort(squares[nearest])[(len(nearest) - 1) // 2]) / MEDIAN_DEVIATION**2
 
 
-def measure_spreads(fit: SegmentFit, unit: float) -> FloatArray:
-    """Return four sums by look.
+def measure_spreads(fit: SegmentFit, unit: float, looks: IndexArray | None = None) -> FloatArray:
+    """Return four sums for each of `looks`, by default for all.
 
     They are the log-likelihood ratio of the rise that must be found, the excess squared changes, their
     weight, and the log-likelihood ratio of a smaller rise, which a noise unit that is too large would hide.
@@ -80,9 +75,11 @@ def measure_spreads(fit: SegmentFit, unit: float) -> FloatArray:
     variance = max(2 * unit**2, ordered.item(len(squares) // 4) / _LOWER_QUARTILE / 2)
     responses = design.own_lag_responses
     if design.added_variances.max() > 1:
-        responses = responses * ~design.mark_other_spreads(responses.T).T
-    sums = _score_looks(fit, squares, np.ascontiguousarray(responses), variance)
-    for look in [index for index, row in enumerate(sums.tolist()) if row[0] > 0 or row[3] > 0]:
-        if (reference := _measure_reference(fit, squares, look)) > MIN_VARIANCE_RATIO * variance:
-            sums[look] = _score_looks(fit, squares, responses[:, [look]].copy(), reference)
+        responses = np.ascontiguousarray(responses * ~design.mark_other_spreads(responses.T).T)
+    looks = np.arange(len(design.looks)) if looks is None else looks
+    constants = float(fit.model.min_effect), min(MIN_RESPONSE_RATE + 2 * fit.model.disturbance_rate, 0.5)
+    sums = _score_changes(squares, responses, looks, variance, *constants)
+    for row in [index for index, x in enumerate(sums.tolist()) if x[0] > 0 or x[3] > 0]:
+        if (reference := _measure_reference(fit, squares, looks[row])) > MIN_VARIANCE_RATIO * variance:
+            sums[row] = _score_changes(squares, responses, looks[row : row + 1], reference, *constants)
     return sums

@@ -114,9 +114,9 @@ def _is_isolated(holds: Sequence[HoldValues], value: float, quantum: float) -> b
 
 def _list_clusters(values: FloatArray) -> list[FloatArray]:
     """Return each set of a few adjacent values that has a repeated one, and lies apart from the others."""
-    distinct, indexes, counts = np.unique(values, return_index=True, return_counts=True)
-    if len(distinct) < MIN_OPERATING_COUNT or counts.max() < 2:
+    if not MIN_OPERATING_COUNT <= len(set(values.tolist())) < len(values):
         return []
+    distinct, indexes, counts = np.unique(values, return_index=True, return_counts=True)
     # Among the first occurrences of the values, an error code makes only two changes, however frequent it is.
     usual_change = np.median(np.abs(np.diff(values[np.sort(indexes)])))
     starts = np.flatnonzero(np.diff(distinct) > MIN_GAP * usual_change) + 1

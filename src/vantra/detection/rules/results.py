@@ -32,8 +32,10 @@ def summarize_members(
     open_ranges = exclusions.open_ranges | is_pursued * ~history.tests["cleared"][:, None]
     open_ranges = np.where(exclusions.is_certain, ALL_RANGES, open_ranges)[:, is_member]
     ranges = ALL_RANGES & ~np.bitwise_or.reduce(open_ranges, axis=1)
-    results: dict[int, RuleResult] = dict(enumerate(map(Bound, effects.tolist(), ranges.tolist())))
-    tests = (ranges & planned != planned).nonzero()[0]
+    rows = enumerate(zip(effects.tolist(), ranges.tolist(), strict=True))
+    results: dict[int, RuleResult] = {test: Bound(x, y) for test, (x, y) in rows if x or y != ALL_RANGES}
+    if not len(tests := (ranges & planned != planned).nonzero()[0]):
+        return results
     # A shorter pulse than a first one is not told from spikes.
     deficits = np.maximum(exclusions.deficits[tests], is_pursued[tests]) * is_member
     delays = ((deficits > 0) | exclusions.is_certain[tests]) * fit.measurement.family.lags[:, 1] * is_member

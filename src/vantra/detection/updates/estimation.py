@@ -150,7 +150,7 @@ def _apply_rules(
         np.array([len(pair.attempt.traces) if pair.attempt else 0 for pair in context.pairs])[senders],
     )
     results = raw_readings.evaluate_rule(
-        raw_readings.RawFit(channel, fits), raw_history.select_tests(is_selected)
+        raw_readings.RawFit(channel.copy_state(), fits), raw_history.select_tests(is_selected)
     )
     write_results(channel, results, context.pairs)
 

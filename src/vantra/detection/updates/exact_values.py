@@ -119,10 +119,6 @@ def _mark_neutral_times(times: FloatArray, starts: FloatArray, ends: FloatArray)
 def _learn_frequent_values(
     channel: ChannelState, values: FloatArray, is_neutral: NDArray[np.bool_], phases: NDArray[np.intp]
 ) -> None:
-    if not has_repeats(values) and not any(
-        has_repeats(load_values(x).values) for x in channel.model.segments
-    ):
-        return
     sensor, holds = channel.model.sensor, [(HoldValues(values), is_neutral)]
     for segment in channel.model.segments:
         pulses, times = np.frombuffer(segment.pulses, PULSE_DTYPE), segment.get_readings()[0]
@@ -180,11 +176,17 @@ def ingest_exact_values(
             list_explorers(),
         )
 
-    starts, ends = np.array([x[1:] for x in list_pulses()]).reshape(-1, 2).T
-    is_neutral = _mark_neutral_times(times, starts, ends)
-    if not values.all():
-        error_codes.update_off_state(sensor, values, is_neutral)
-    _learn_frequent_values(channel, values, is_neutral, np.sort([*starts, *ends]).searchsorted(times))
+    has_zero = not values.all()
+    has_frequent = has_repeats(values) or any(
+        has_repeats(load_values(x).values) for x in channel.model.segments
+    )
+    if has_zero or has_frequent:
+        starts, ends = np.array([x[1:] for x in list_pulses()]).reshape(-1, 2).T
+        is_neutral = _mark_neutral_times(times, starts, ends)
+        if has_zero:
+            error_codes.update_off_state(sensor, values, is_neutral)
+        if has_frequent:
+            _learn_frequent_values(channel, values, is_neutral, np.sort([*starts, *ends]).searchsorted(times))
     error_codes.update_isolated_values(
         sensor, values, map(load_values, channel.model.segments), describe_causes
     )
