@@ -64,6 +64,7 @@ def test_receiver_is_analyzed_on_the_first_of_its_two_nodes_and_garbage_is_delet
         counts = {x.id: x.coordinator.statistics.counters["detector_runs"] for x in harness.nodes}
         assert Counter(counts) == expected
         await finish_paused_sweep(harness)
+        await harness.wait_for_screens(harness.event_loop.now + 24 * HOUR)
         await asyncio.sleep(HOUR)
         writes = [x for node in harness.nodes for x in node.item_store.export_bundles()]
         assert Counter(x.bundle.key for x in writes) == {get_root_key(x): 2 for x in LOOP_IDS}

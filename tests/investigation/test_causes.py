@@ -187,3 +187,22 @@ def test_requested_sender_is_tested_at_both_extremes(gain):
     )
     assert [x.sender_values for x in result.findings] == [{"hidden": {"u": -1.0}}] * bool(gain)
     assert result.outcome is (Outcome.CAUSE_FOUND if gain else Outcome.NO_CAUSE) and result.pulse_count > 0
+
+
+def test_no_cause_states_the_effect_that_is_ruled_out():
+    result = Incident(build_loops(6), lambda u: 300 * u(RECEIVER)).investigate_receiver()
+    assert result.outcome is Outcome.NO_CAUSE and 1 < result.channels[0].ruled_out_effect < 6
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_slow_harm_that_a_random_walk_hides_is_not_ruled_out(seed):
+    rng, walk, response = random.Random(seed), 0.0, 0.0
+
+    def compute_latency(u):
+        nonlocal walk, response
+        walk += rng.gauss(0, 4)
+        response += (30 * u("batch-1") - response) / 10
+        return walk + response
+
+    result = Incident(build_loops(), compute_latency, {"batch-1": 0.8}, seed=seed).investigate_receiver()
+    assert result.outcome is not Outcome.NO_CAUSE

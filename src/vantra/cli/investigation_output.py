@@ -63,11 +63,38 @@ def describe_finding(finding: Json) -> str:
     return escape_text(" ".join(parts))
 
 
+def _describe_suspect(receiver: str, suspect: Json) -> str:
+    return escape_text(
+        f"{suspect['sender']} -> {receiver}: {_format_effect(suspect)} in the screens after the sweep. "
+        f"No randomized test has confirmed that: run `vantra investigate {receiver}`."
+    )
+
+
 def _describe_unexplained(receiver: str, channel: Json) -> str:
+    if not channel["unexplained"]:
+        return escape_text(
+            f"{channel['channel']} of {receiver} had {channel['spike_count']} spikes while its neighbors "
+            "optimized, far more often than in the sweep. No neighbor's trials explain them."
+        )
     size = f"{format_value(channel['unexplained'])} {channel['unit']}".rstrip()
     return escape_text(
         f"Together, the neighbors add {size} (root mean square) to {channel['channel']} of {receiver}, "
         "which no pair explains."
+    )
+
+
+def _describe_excess_noise(receiver: str, excess: Json) -> str:
+    noise, usual = (f"{excess[x]:.3g} {excess['unit']}".rstrip() for x in ("noise", "usual_noise"))
+    subject = f"{excess['channel']} of {receiver}"
+    if excess["basis"] == "operating_point":
+        return escape_text(
+            f"At its operating point, {subject} varies by {noise} while its neighbors optimize, against "
+            f"{usual} in the sweep. No coupling explains that."
+        )
+    basis = "in earlier sweeps" if excess["basis"] == "earlier_sweeps" else "on similar channels"
+    return escape_text(
+        f"The noise on {subject} was {noise} in the sweep, against {usual} {basis}. Its uncoupled verdicts "
+        "rule out only effects far above the usual noise. A loop on an undeclared resource may cause that."
     )
 
 
@@ -78,6 +105,12 @@ def print_findings(entries: Sequence[Json], empty_message: str = "") -> None:
         for entry in entries
         for x in entry["unexplained_channels"]
     ]
+    lines += [
+        _describe_excess_noise(entry["receiver"], x)
+        for entry in entries
+        for x in entry.get("excess_noise", ())
+    ]
+    lines += [_describe_suspect(entry["receiver"], x) for entry in entries for x in entry.get("suspects", ())]
     if lines or empty_message:
         print("\n".join(lines) or empty_message)
 
@@ -101,6 +134,12 @@ def print_investigation(investigation: Json) -> None:
             f"{investigation['pulse_count']} pulses in {investigation['round_count']} rounds",
             "Noise": ", ".join(f"{x['channel']} {x['noise']:.3g} {x['unit']}".rstrip() for x in channels)
             or None,
+            "Ruled out": ", ".join(
+                f"{x['channel']} from {x['ruled_out_effect']:.3g} {x['unit']}".rstrip()
+                for x in channels
+                if x.get("ruled_out_effect") and not investigation["findings"]
+            )
+            or None,
             "Beyond guardrail": [x["channel"] for x in channels if x["is_beyond_guardrail"]] or None,
             "Not held": format_sample(investigation["unobserved_loops"]) or None,
         }
@@ -115,7 +154,7 @@ def print_investigation(investigation: Json) -> None:
         [{"receiver": receiver, "findings": investigation["findings"], "unexplained_channels": unexplained}]
     )
     if investigation["outcome"] == "no_cause":
-        print("A harm below about 3 times the noise may be missed. If the noise is far above the usual,")
+        print("A harm below the ruled-out size may be missed. If the noise is far above the usual,")
         print("a loop on an undeclared resource may cause it. Name that loop with --sender.")
 
 

@@ -57,6 +57,9 @@ async def set_schedule(
     measure_new_loops: Annotated[
         bool | None, typer.Option(help="Measure loops that join or move between sweeps, in daily batches.")
     ] = None,
+    screen_receivers: Annotated[
+        bool | None, typer.Option(help="After a full sweep, look for interference that no pair explains.")
+    ] = None,
 ) -> None:
     """Change the given settings and keep the others."""
     from vantra.planning.sweep_calendar import normalize_timezone
@@ -89,6 +92,8 @@ async def set_schedule(
         policy["deadline_seconds"] = deadline_hours * 3600
     if measure_new_loops is not None:
         policy["measure_new_loops"] = measure_new_loops
+    if screen_receivers is not None:
+        policy["screen_receivers"] = screen_receivers
     if measurement_hours:
         policy["measurement_hours"] = parse_measurement_hours(measurement_hours)
     kept_blackouts = [] if clear_blackouts else policy["blackouts"]
@@ -176,6 +181,7 @@ def _print_policy(policy: dict[str, Any]) -> None:
             "deadline": f"{policy.get('deadline_seconds', DEFAULT_DEADLINE_SECONDS) / 3600:g} h",
             "measurement hours": "; ".join(hours) or "any, varied from sweep to sweep",
             "new loops": "measured in daily batches" if policy["measure_new_loops"] else "wait for a sweep",
+            "screening": "after each full sweep" if policy.get("screen_receivers") else "off",
             "blackouts": "; ".join(blackouts),
             "excluded loops": policy["excluded_loops"],
             "weekly hold budget": "unlimited" if budget is None else f"{budget / 3600:g} h per loop",

@@ -9,6 +9,7 @@ import typer
 from vantra.cli.change_report import require_applied_changes
 from vantra.cli.errors import CommandError
 from vantra.cli.held_time import print_held_hours
+from vantra.cli.investigation_output import print_findings_section
 from vantra.cli.output import print_fields, print_json
 from vantra.cli.scenario import JsonOption, ScenarioArgument, report_score
 
@@ -102,12 +103,20 @@ def simulate_sweep(
         )
         if as_json:
             fields = {"held_hours_by_rule": hours, "uses_scripted_detector": uses_scripted_detector}
-            print_json(msgspec.to_builtins(map_score) | fields)
+            screening = {
+                "screening_held_loop_hours": result.screening_held_loop_hours,
+                "findings": result.findings,
+            }
+            print_json(msgspec.to_builtins(map_score) | fields | msgspec.to_builtins(screening))
         else:
             if uses_scripted_detector:
                 print("The scripted detector took these verdicts from the ground truth.")
             report_score(map_score)
             print_held_hours(hours)
+            print(
+                f"The screening after the sweep held loops for {result.screening_held_loop_hours:.1f} h more."
+            )
+            print_findings_section(msgspec.to_builtins(result.findings))
     else:
         score = score_limits(scenario.remove_changes(), result.build_record(), result.limits)._asdict()
         (print_json if as_json else print_fields)(score)

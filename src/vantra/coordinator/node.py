@@ -24,6 +24,8 @@ from vantra.coordinator.diagnosis.work import DiagnosisWork
 from vantra.coordinator.fleet_registry import FleetRegistry
 from vantra.coordinator.full_store import free_space_periodically
 from vantra.coordinator.investigations.runner import run_investigations
+from vantra.coordinator.investigations.screen_runner import ScreenRunner
+from vantra.coordinator.investigations.screening import ScreeningScheduler
 from vantra.coordinator.investigations.service import InvestigationService
 from vantra.coordinator.investigations.side_diagnosis import SideDiagnosisRunner
 from vantra.coordinator.maintenance import Maintenance
@@ -72,6 +74,7 @@ from vantra.coordinator.sweeps.operations import SweepService
 from vantra.coordinator.sweeps.owner import own_partitions
 from vantra.coordinator.sweeps.policy_updates import PolicyUpdates
 from vantra.coordinator.sweeps.receiver_changes import ReceiverChanges
+from vantra.coordinator.sweeps.receivers import SweepReceivers
 from vantra.coordinator.sweeps.rounds import SweepRounds
 from vantra.coordinator.tasks import RequestTasks, RunBlocking, run_inline, supervise_job
 from vantra.coordinator.timing import CoordinatorTiming
@@ -437,11 +440,14 @@ class Coordinator:
         return DiagnosisWork(self, self.diagnoses, amplitudes, fence)
 
     async def drive_sweeps(self, leadership: Leadership) -> None:
-        async def run_priority_work(rounds: SweepRounds) -> None:
+        async def run_priority_work(
+            rounds: SweepRounds, receivers: SweepReceivers, has_new_control: asyncio.Event
+        ) -> None:
             fence = leadership.fence
             diagnosis = self.create_diagnosis_work(rounds.amplitudes.values, fence)
             await run_until_first_returns(
-                run_investigations(self, self.investigations, fence, self._rng, rounds),
+                run_investigations(self, self.investigations, fence, self._rng, rounds, ScreenRunner),
+                ScreeningScheduler(self, self.investigations, receivers, fence).run(has_new_control),
                 SideDiagnosisRunner(self, diagnosis, rounds, fence, self._rng).run(),
             )
 

@@ -55,6 +55,9 @@ def _start_sweep(model: ChannelModel) -> ChannelModel:
     """Keep the channel's model for sizing pulses. Its noise unit and its lag are measured again."""
     own_lag = replace(model.own_lag, is_outdated=True, is_assumed=False)
     own_lag = own_lag if own_lag.is_verified else OwnLag()
+    if model.noise.difference_count:
+        usual_unit = min(model.noise.unit, 2 * model.noise.usual_unit or math.inf)
+        model = replace(model, noise=replace(model.noise, usual_unit=usual_unit))
     return replace(
         model,
         segments=[],

@@ -14,7 +14,7 @@ from vantra.investigation.cases import Case
 from vantra.investigation.features import ALL_NEIGHBORS, Feature, FeatureGrid
 from vantra.investigation.noise import compute_spread_evidence
 from vantra.investigation.recordings import Recording
-from vantra.investigation.regression import ChannelRegression, Term, sum_responses
+from vantra.investigation.regression import HARMFUL_QUANTILE, ChannelRegression, Term, sum_responses
 from vantra.protocol.investigations import ChannelSummary, Moment
 
 MIN_READING_COUNT = 8
@@ -25,13 +25,15 @@ MIN_SUSPECT_PROBABILITY = 0.5
 GROUP_PRIOR = 0.1  # Of a harm to which many neighbors contribute.
 MIN_GROUP_SIZE = 5
 MIN_HARM_FRACTION = 0.1  # Of the channel's largest harm. A smaller term may only correct that one's shape.
-HARMFUL_QUANTILE = 0.75  # Among the samples in which a sender harms, this one stands for its harm.
 EXTREME_QUANTILE = 0.9
 MIN_ACTIVE_FRACTION = 0.2
 MIN_SPIKE_SIZE = 10.0  # In noise units.
 MIN_LAST_SCORE = 3.0
 MIN_SPREAD_ODDS = 20.0
 SETTLING_TRIALS = 6  # At the start of a hold, the receiver's own last trials may still add to its spread.
+MAX_HARM_ODDS = 0.05  # Of a harm that is ruled out, from prior odds of 1.
+MAX_BOUND_MULTIPLE = 6.0  # Of the noise. A larger `ruled_out_effect` does not rule a cause out.
+BOUND_MULTIPLES = 2 ** np.arange(0, 8.1, 0.25)  # Of the noise.
 GUARDRAIL_MARGIN = 1.5  # A push must stay within the guardrail even if its effect is this much larger.
 
 
@@ -52,6 +54,7 @@ class Suspect(msgspec.Struct, frozen=True):
     is_tentative: bool = False  # The readings may also have no cause among the neighbors.
     is_requested: bool = False  # Only the operator suspects it, so `effect` is nominal.
     active_fraction: float = 1.0  # Of the partners' trials, those in which a push has `effect`.
+    is_hold_only: bool = False  # It gets no train.
 
 
 class Ranking(NamedTuple):
@@ -59,6 +62,7 @@ class Ranking(NamedTuple):
     suspects: list[Suspect]  # The largest harm first.
     channels: list[ChannelSummary]  # Those with enough readings.
     is_ambiguous: bool = False  # A harm shows, and several neighbors explain it about equally well.
+    weakly_bounded_channels: tuple[str, ...] = ()  # Their readings do not rule a cause out.
 
 
 def get_harm_sign(channel: Channel) -> float:
@@ -118,6 +122,7 @@ def rank_neighbors(case: Case, recordings: Sequence[Recording]) -> Ranking:
         list(suspects.values()),
         [x for ranking in rankings for x in ranking.channels],
         any(x.is_ambiguous for x in rankings),
+        tuple(x for ranking in rankings for x in ranking.weakly_bounded_channels),
     )
 
 
@@ -128,7 +133,7 @@ class _ChannelRanker:
         self._series = [x.get_series(channel) for x in grid.recordings]
         self._values = np.concatenate([x.get_readings(channel)[1] for x in grid.recordings])
         priors = self._priors | ({ALL_NEIGHBORS: GROUP_PRIOR} if len(self._priors) >= MIN_GROUP_SIZE else {})
-        regression = ChannelRegression(grid, self._series, channel.lag_seconds)
+        self._regression = regression = ChannelRegression(grid, self._series, channel.lag_seconds)
         self._fit = regression.fit_channel([x for x in features if x.senders[0] in priors], priors)
         unpushed = [x for x, y in zip(self._fit.residuals, grid.recordings, strict=True) if not y.trains]
         differences = np.abs(np.concatenate([np.diff(x) for x in unpushed or self._fit.residuals]))
@@ -147,6 +152,7 @@ class _ChannelRanker:
             channel.min_effect_absolute or self._case.settings.min_effect * self._noise,
             MIN_HARM_FRACTION * max(map(abs, effects.values()), default=0.0),
         )
+        harmful_senders = {x for x, y in effects.items() if abs(y) >= min_harm}
         probabilities = {
             x: fit.weak_term.probabilities.get((x,), 0.0) for x in (*self._priors, ALL_NEIGHBORS)
         }
@@ -182,8 +188,11 @@ class _ChannelRanker:
             unexplained * (unexplained >= min(min_harm, self._noise / 2)),
             is_beyond_guardrail(channel, self._values),
             self._count_spikes(sign),
+            self._find_ruled_out_effect([x for x in fit.terms if x.senders not in harmful_senders], sign),
         )
-        return Ranking(probabilities, suspects, [summary], is_ambiguous)
+        max_bound = max(MAX_BOUND_MULTIPLE * self._noise, channel.min_effect_absolute or 0.0)
+        is_weak = summary.ruled_out_effect is None or summary.ruled_out_effect > max_bound
+        return Ranking(probabilities, suspects, [summary], is_ambiguous, (channel.id,) * is_weak)
 
     def _build_suspect(
         self, sender: str, term: Term, effect: float, rows: list[int], last_score: float
@@ -232,6 +241,17 @@ class _ChannelRanker:
             residuals += coefficient * term.column * (term.senders in small_senders)
         splits = np.cumsum([len(x) for x in self._fit.residuals])[:-1]
         self._fit = self._fit._replace(residuals=np.split(residuals, splits))
+
+    def _find_ruled_out_effect(self, harmless_terms: Sequence[Term], sign: float) -> float | None:
+        """A failed test is no evidence by itself, so it lowers no prior here. Its readings count."""
+        if not any(x.planned_holds for x in self._grid.recordings):  # Only a hold shows a converged sender.
+            return None
+        sizes = self._noise * BOUND_MULTIPLES
+        priors = _compute_priors(self._case._replace(failed_senders=frozenset()), list(self._priors))
+        is_ruled_out = (
+            self._regression.compute_harm_odds(harmless_terms, priors, sign, sizes) <= MAX_HARM_ODDS
+        )
+        return float(sizes[is_ruled_out][0]) if is_ruled_out.any() else None
 
     def _count_spikes(self, sign: float) -> int:
         terms = zip(self._fit.terms, self._fit.coefficients.tolist(), strict=True)

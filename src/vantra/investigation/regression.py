@@ -22,12 +22,14 @@ from vantra.investigation.features import Feature, FeatureGrid, list_refined_fea
 MIN_ODDS = 10.0  # For adding a term.
 MIN_TENTATIVE_PROBABILITY = 0.1  # For the only term of any sender.
 MAX_TERM_COUNT = 8
+MAX_DISTURBANCE_FRACTION = 0.1  # Of the readings, for a bound.
 SHORTLIST_LENGTH = 512
 # Prior odds, against those of 1 for a first term of any single neighbor.
 DISTURBANCE_ODDS = 0.2
 FURTHER_TERM_ODDS = 0.3  # For a neighbor that has a term.
 JOINT_ODDS = 0.05
 REFINED_SENDER_COUNT = 10
+HARMFUL_QUANTILE = 0.75  # Among the samples in which a sender harms, this one stands for its harm.
 
 Senders = tuple[str, ...]  # Empty for an outlier or a level shift.
 
@@ -123,6 +125,7 @@ class ChannelRegression:
         disturbances = np.hstack([np.eye(len(self._values)), steps])
         odds: dict[Senders, float] = {(sender,): prior for sender, prior in priors.items()}
         singles = _Dictionary(features, odds, self._lag_weights, self._apply_lag, disturbances)
+        self._singles, self._disturbances = singles, disturbances
         terms, weak_term, log_odds = self._select_terms(singles, [])
         lag = next((x.lag for x in terms if x.senders), weak_term.lag)
         if terms and (first := self._find_refined_term(singles, lag, priors)):
@@ -135,6 +138,53 @@ class ChannelRegression:
         if is_tentative and not any(x.senders for x in terms):
             terms.append(weak_term)
         return self._build_fit(terms, weak_term)
+
+    def compute_harm_odds(
+        self, terms: Sequence[Term], priors: Mapping[str, float], sign: float, sizes: FloatArray
+    ) -> FloatArray:
+        """Return the odds that one sender does a harm of at least each of `sizes`, beyond `terms`.
+
+        Call it after `fit_channel`. The prior odds are the sum of `priors`. `sign` is that of a harm.
+        """
+        dictionary, projections = self._singles, self._project_terms(self._add_disturbances(terms))
+        model = int(np.argmax([x.log_likelihood for x in projections]))
+        basis, residuals, _ = projections[model]
+        whitened = self._whiten_columns(
+            model, dictionary.columns[:, : len(dictionary.features) * len(dictionary.lags)]
+        )
+        products = np.column_stack([basis, residuals]).T.astype(np.float32) @ whitened
+        variance = (residuals @ residuals + 1e-18) / max(len(residuals) - basis.shape[1], 1)
+        energies = np.einsum("ij,ij->j", whitened, whitened) - np.einsum(
+            "ij,ij->j", products[:-1], products[:-1]
+        )
+        energies, scores = np.maximum(energies, 1e-8) / variance, products[-1] / variance
+        counts, sizes = (
+            Counter(x.senders for x in dictionary.features),
+            sizes / (np.abs(self._values).max() or 1.0),
+        )
+        odds = np.zeros(len(sizes))
+        for direction in (1.0, -1.0):
+            harms = (direction * sign * x.samples if sign else np.abs(x.samples) for x in dictionary.features)
+            reaches = np.array([_find_typical_harm(x[self._grid.is_recorded]) for x in harms])
+            shares = [priors.get(x.senders[0], 0.0) / counts[x.senders] for x in dictionary.features]
+            weights = np.outer(list(self._lag_weights.values()), shares * (reaches > 0)).ravel()
+            reaches = np.tile(np.where(reaches > 0, reaches, 1.0), len(dictionary.lags))
+            coefficients = np.maximum(sizes[:, None] / reaches, direction * scores / energies)
+            log_ratios = coefficients * (direction * scores - coefficients * energies / 2)
+            odds += np.exp(np.minimum(log_ratios, 100.0)) @ weights
+        return odds
+
+    def _add_disturbances(self, terms: Sequence[Term]) -> list[Term]:
+        """The outliers beyond `MAX_TERM_COUNT` would otherwise coincide with some neighbor's trials."""
+        dictionary, terms = (
+            _Dictionary([], {}, self._lag_weights, self._apply_lag, self._disturbances),
+            list(terms),
+        )
+        for _ in range(int(MAX_DISTURBANCE_FRACTION * len(self._values))):
+            if (term := self._find_term(dictionary, terms)).log_odds < 0:
+                break
+            terms.append(term)
+        return terms
 
     def _select_terms(self, dictionary: _Dictionary, initial: list[Term]) -> tuple[list[Term], Term, float]:
         """Return the terms, the best further one, and the log odds that the new terms add."""
@@ -250,6 +300,11 @@ class ChannelRegression:
         has_senders = np.array([bool(x.senders) for x in terms], bool)
         residuals = self._values - columns[:, :-1] @ (coefficients * has_senders)
         return ChannelFit(terms, coefficients, weak_term, model, scores, np.split(residuals, self._splits))
+
+
+def _find_typical_harm(harms: FloatArray) -> float:
+    positive = np.sort(harms[harms > 0.1 * np.abs(harms).max()])
+    return float(positive[int(HARMFUL_QUANTILE * len(positive))]) if len(positive) else 0.0
 
 
 def _compute_evidence(

@@ -17,7 +17,7 @@ from vantra.protocol.investigations import (
     Outcome,
     ReceiverFindings,
 )
-from vantra.protocol.rounds import RoundPlan
+from vantra.protocol.rounds import RoundPlan, is_automatic
 
 MAX_CANDIDATE_COUNT = 20
 MAX_NAMED_LOOP_COUNT = 5
@@ -130,11 +130,15 @@ def merge_findings(previous: ReceiverFindings, investigation: Investigation) -> 
     )
     channels = previous.unexplained_channels
     if investigation.outcome:
+        suspects = tuple(x for x in previous.suspects if x.channel not in measured_ids)
+        previous = replace(previous, suspects=suspects)
         channels = (
             *(x for x in channels if x.channel not in measured_ids),
             *(x for x in investigation.channels if x.unexplained),
         )
-    return ReceiverFindings(previous.receiver, investigation.id, (*new, *kept), channels)
+    return replace(
+        previous, investigation_id=investigation.id, findings=(*new, *kept), unexplained_channels=channels
+    )
 
 
 def describe_round(case: Case, state: SearchState, plan: RoundPlan) -> str:
@@ -142,6 +146,8 @@ def describe_round(case: Case, state: SearchState, plan: RoundPlan) -> str:
     senders = join_names([state.attempts[x].suspect.sender for x in state.planned_round.attempt_indexes])
     if plan.experiments:
         return f"Confirming {senders} by pushes at random times, while {len(plan.holds)} loops hold."
+    if is_automatic(plan.priority_id) and not senders:
+        return f"Screening: {case.receiver.id} holds where it is, while the other loops optimize."
     if not senders:
         return (
             f"Searching: {case.receiver.id} holds where it is, "
@@ -181,4 +187,7 @@ def describe_outcome(case: Case, state: SearchState, ranking: Ranking, outcome: 
     measured = {x.channel for x in ranking.channels}
     if channels := [x.id for x in case.channels if case.sender_ids_by_channel[x.id] and x.id not in measured]:
         return f"No cause was found, but these channels had too few readings: {join_names(channels)}."
+    if state.has_long_search:
+        channels = list(ranking.weakly_bounded_channels)
+        return f"No cause was found, but the readings of {join_names(channels)} do not rule one out."
     return "No cause was found, but no long search was completed."

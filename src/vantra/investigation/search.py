@@ -88,6 +88,10 @@ class SearchState(msgspec.Struct, frozen=True):
     refusing_loops: tuple[str, ...] = ()  # Their last hold failed, so no train waits for them.
     has_guardrail_violation: bool = False  # No loop is pushed any more.
 
+    @property
+    def is_exhausted(self) -> bool:
+        return self.round_count >= MAX_ROUND_COUNT or self.void_round_count >= MAX_VOID_ROUND_COUNT
+
     def list_failed_senders(self) -> frozenset[str]:
         """A train of a joint suspect fails too often to count against it."""
         failed = (x.suspect.sender for x in self.attempts if x.status == "failed" and not x.suspect.partners)
@@ -113,10 +117,10 @@ def select_step(
     case: Case, state: SearchState, ranking: Ranking, holdable_ids: Collection[str]
 ) -> Search | Tests | None:
     """Return what to measure next, or None if the investigation has ended."""
-    if state.round_count >= MAX_ROUND_COUNT or state.void_round_count >= MAX_VOID_ROUND_COUNT:
+    if state.is_exhausted:
         return None
     suspects = list_suspects(state, ranking)
-    if any(tests := _list_tests(case, state, [*suspects, *_list_requested_suspects(case, state, ranking)])):
+    if any(tests := list_tests(case, state, [*suspects, *_list_requested_suspects(case, state, ranking)])):
         return tests
     return select_search(state, ranking, holdable_ids, any(_is_open(state, x) for x in suspects))
 
@@ -135,6 +139,7 @@ def select_search(
     # Two searches may have too few events of a joint harm to identify its senders.
     has_spikes = any(x.spike_count > 1 for x in ranking.channels)
     is_needed = is_awaited or is_unexplained or has_spikes or not state.has_long_search
+    is_needed |= bool(ranking.weakly_bounded_channels)
     if has_cause or not (unheld or (is_needed and state.search_count < MAX_SEARCH_COUNT)):
         return None
     if ranking.is_ambiguous and state.search_count == 1:
@@ -168,7 +173,7 @@ def select_outcome(case: Case, state: SearchState, ranking: Ranking) -> Outcome:
         bool(case.sender_ids_by_channel[x.id]) for x in case.channels
     )
     is_complete = has_all_channels and state.has_long_search and set(state.held_loops) >= case.senders.keys()
-    return Outcome.NO_CAUSE if is_complete else Outcome.INCOMPLETE
+    return Outcome.NO_CAUSE if is_complete and not ranking.weakly_bounded_channels else Outcome.INCOMPLETE
 
 
 def _is_open(state: SearchState, suspect: Suspect) -> bool:
@@ -197,7 +202,7 @@ def _list_requested_suspects(case: Case, state: SearchState, ranking: Ranking) -
     return suspects
 
 
-def _list_tests(case: Case, state: SearchState, suspects: Sequence[Suspect]) -> Tests:
+def list_tests(case: Case, state: SearchState, suspects: Sequence[Suspect]) -> Tests:
     """An open attempt goes on with its own suspect, whatever the ranking has become."""
     tests, open_attempts = Tests([], []), [x for x in state.attempts if x.status == "open"]
     for suspect in {x.sender: x for x in (*suspects, *(x.suspect for x in open_attempts))}.values():
@@ -216,7 +221,9 @@ def _list_tests(case: Case, state: SearchState, suspects: Sequence[Suspect]) -> 
         has_failed_train = any(
             x.method == "push" and x.suspect.partners == suspect.partners for x in failures
         )
-        may_push = suspect.positions and not (state.has_guardrail_violation or suspect.may_violate_guardrail)
+        may_push = suspect.positions and not (
+            state.has_guardrail_violation or suspect.may_violate_guardrail or suspect.is_hold_only
+        )
         is_unreliable = (
             sum(x.method == "push" for x in state.list_attempts(suspect.sender, "void"))
             >= MAX_VOID_TRAIN_COUNT

@@ -5,6 +5,8 @@ from typing import Literal
 
 import msgspec
 
+SCREENING_ACTOR = "screening"  # `Investigation.started_by` of those that follow a sweep.
+
 Moment = Literal["mean", "variance"]
 # "push" is the randomized train of a verdict. "hold" only returns a sender to neutral at a random time.
 Method = Literal["push", "hold"]
@@ -94,11 +96,24 @@ class Finding(msgspec.Struct, frozen=True):
 class ChannelSummary(msgspec.Struct, frozen=True):
     channel: str
     unit: str
-    noise: float  # Standard deviation of a reading. A harm below about 3 times this may be missed.
+    noise: float  # Standard deviation of a reading.
     # Root mean square of what the neighbors add, beyond the ranked effects. 0 unless it is significant.
     unexplained: float
     is_beyond_guardrail: bool  # A reading was. No loop is pushed then.
     spike_count: int = 0  # Single readings that are worse by 10 times `noise`, and that no neighbor explains.
+    ruled_out_effect: float | None = None  # The smallest harm by one neighbor that the readings exclude.
+
+
+class ExcessNoise(msgspec.Struct, frozen=True):
+    """A channel varies far more than usual. It is an estimate, and no false-alarm rate applies to it."""
+
+    channel: str
+    unit: str
+    noise: float  # Standard deviation of a reading.
+    usual_noise: float
+    # For the first two, `noise` is the last sweep's, which has cleared every effect that it hides. For
+    # "operating_point", `usual_noise` is the sweep's, and `noise` was measured while the neighbors optimized.
+    basis: Literal["earlier_sweeps", "similar_channels", "operating_point"]
 
 
 class Investigation(msgspec.Struct, frozen=True):
@@ -128,3 +143,9 @@ class ReceiverFindings(msgspec.Struct, frozen=True):
     investigation_id: int  # The last that has changed it.
     findings: tuple[Finding, ...] = ()
     unexplained_channels: tuple[ChannelSummary, ...] = ()
+    excess_noise: tuple[ExcessNoise, ...] = ()
+    suspects: tuple[Candidate, ...] = ()  # Several screens point to them, and no test has confirmed that.
+
+    @property
+    def is_empty(self) -> bool:
+        return not (self.findings or self.unexplained_channels or self.excess_noise or self.suspects)

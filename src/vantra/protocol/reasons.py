@@ -72,6 +72,11 @@ _TEXTS = {
         "Report the flow or the unfiltered value as a channel. Otherwise declare the channel's kind, and set "
         "its min_effect_absolute to the smallest change that matters.",
     ),
+    "unexplained_interference": (
+        "Its pushes showed nothing, but a finding contradicts that: the harm needs a second sender or the "
+        "receiver's operating point, or an undeclared loop has hidden it in noise.",
+        "Read the receiver's findings. If one names an undeclared loop, declare its resource and retest.",
+    ),
 }
 REASON_DESCRIPTIONS = {reason: ReasonDescription(*_TEXTS[reason]) for reason in UndecidedReason}
 # A pair with one of these lacked only time, so it keeps its evidence for the next sweep.

@@ -11,6 +11,7 @@ from vantra.fleet.model import Loop, Settings
 EXPLICIT_PROBE_INDEX = 0xFFFF
 # A diagnosis beside a sweep has this plus its sweep id as its `priority_id`, so investigations go first.
 DIAGNOSIS_PRIORITY_OFFSET = 2**40
+AUTOMATIC_ID_OFFSET = 1_000_000  # The ids of the investigations that the service starts are above it.
 MIN_OBSERVATION_TIMEOUT_TRIALS = 4.0
 MAX_OBSERVATION_TIMEOUT_TRIALS = 20.0
 # A round waits half of the rest for its reports, which leaves as long again for their analyses.
@@ -41,6 +42,10 @@ class HoldPosition(StrEnum):
     DEFAULT = "default"  # At its owner's `hold_values` if it does not push, and otherwise at neutral.
     NEUTRAL = "neutral"
     CURRENT = "current"  # At `hold_values` if there are any, and otherwise at its tuner's last values.
+
+
+def is_automatic(work_id: int) -> bool:
+    return AUTOMATIC_ID_OFFSET < work_id < DIAGNOSIS_PRIORITY_OFFSET
 
 
 def compute_observation_timeout(settings: Settings) -> float:

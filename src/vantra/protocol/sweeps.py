@@ -73,6 +73,7 @@ class SweepPolicy(_Input, frozen=True):
     # A partition stays larger where more of its pairs would have a loop in another partition.
     max_cut_fraction: Annotated[float, msgspec.Meta(gt=0, le=1)] | msgspec.UnsetType = msgspec.UNSET
     measure_new_loops: bool = True  # Between sweeps, in batches.
+    screen_receivers: bool = True  # After a full sweep, for interference that no pair explains.
 
 
 class PairScope(_Input, frozen=True):

@@ -9,8 +9,10 @@ from collections.abc import Sequence
 import msgspec
 
 from vantra.investigation.recordings import Recording
+from vantra.investigation.screens import Baseline
 from vantra.investigation.search import SearchState
 from vantra.protocol.investigations import Investigation, ReceiverFindings
+from vantra.protocol.rounds import AUTOMATIC_ID_OFFSET
 from vantra.store.chunks import (
     list_chunked_deletes,
     list_chunked_prefix_deletes,
@@ -26,8 +28,10 @@ from vantra.store.priority_claims import PriorityClaim, build_claim_put, get_cla
 ACTIVE_PREFIX = "investigation/active/"  # The value is the receiver's id.
 FINDINGS_PREFIX = "investigation/findings/"
 RETAINED_COUNT = 200
+AUTOMATIC_RETAINED_COUNT = 10_000  # Of their ids. Only those with a result keep a record.
 
 _COUNTER_KEY = "investigation/counter"
+_AUTOMATIC_COUNTER_KEY = "investigation/automatic-counter"
 _RECORD_PREFIX = "investigation/record/"
 _RECORDING_PREFIX = "investigation/recording/"
 
@@ -41,6 +45,8 @@ class InvestigationRecord(msgspec.Struct, frozen=True):
     planned_state: SearchState | None = None
     round_ids: tuple[int, ...] = ()  # Of the finished rounds.
     waiting_since: float | None = None  # From then on, the loops' limits have allowed no round.
+    baseline: Baseline | None = None  # Of an automatic investigation.
+    observes_outside_loops: bool = False  # Its screens record the trials of loops on other resources.
 
 
 _RECORD_CODEC = Codec(InvestigationRecord)
@@ -63,29 +69,30 @@ class InvestigationRepository:
     def __init__(self, store: Store) -> None:
         self._store = store
 
-    async def load_counter(self) -> tuple[int, Compare]:
+    async def load_counter(self, is_automatic: bool = False) -> tuple[int, Compare]:
         """Return the last id, and a compare that is true until the next investigation is created."""
-        entry = await self._store.get(_COUNTER_KEY)
-        return _COUNTER_CODEC.decode(entry.value) if entry else 0, Compare(
-            _COUNTER_KEY, entry.revision if entry else 0
-        )
+        entry = await self._store.get(key := _AUTOMATIC_COUNTER_KEY if is_automatic else _COUNTER_KEY)
+        last_id = _COUNTER_CODEC.decode(entry.value) if entry else AUTOMATIC_ID_OFFSET * is_automatic
+        return last_id, Compare(key, entry.revision if entry else 0)
 
     async def load_active_receivers(self) -> dict[int, str]:
         entries = (await load_prefix(self._store, ACTIVE_PREFIX)).entries
         return {int(x.key.removeprefix(ACTIVE_PREFIX)): x.value.decode(errors="replace") for x in entries}
 
     async def create_record(
-        self, investigation: Investigation, claim: PriorityClaim, counter_guard: Compare, audit_put: Put
+        self, record: InvestigationRecord, claim: PriorityClaim, compares: Sequence[Compare], put: Put
     ) -> int | None:
-        new_id, expired_id = investigation.id, investigation.id - RETAINED_COUNT
+        """The first of `compares` is that of `load_counter`."""
+        investigation, new_id = record.investigation, record.investigation.id
+        expired_id = new_id - (AUTOMATIC_RETAINED_COUNT if record.baseline else RETAINED_COUNT)
         operations: list[Put | Delete] = [
-            Put(_COUNTER_KEY, _COUNTER_CODEC.encode(new_id)),
+            Put(compares[0].key, _COUNTER_CODEC.encode(new_id)),
             Put(f"{ACTIVE_PREFIX}{new_id}", investigation.request.loop.encode()),
             build_claim_put(new_id, claim),
-            audit_put,
-            *list_chunked_deletes(_get_record_key(expired_id)),
+            put,
+            *list_record_deletes(expired_id),
         ]
-        return await self.save_record(InvestigationRecord(investigation), [counter_guard], operations)
+        return await self.save_record(record, compares, operations)
 
     async def load_record(self, investigation_id: int) -> tuple[InvestigationRecord, Compare] | None:
         """Return None if it is unknown, expired or corrupt."""
@@ -104,7 +111,7 @@ class InvestigationRepository:
                         await resolve_chunked(self._store, entry.key, entry.value, page.revision)
                     )
                 )
-        return records
+        return sorted(records, key=lambda x: -x.investigation.started_at)
 
     async def save_record(
         self,
@@ -133,14 +140,22 @@ class InvestigationRepository:
     async def load_findings(self, receiver: str) -> ReceiverFindings | None:
         return decode_optional(await self._store.get(FINDINGS_PREFIX + receiver), _FINDINGS_CODEC.decode)
 
+    async def load_guarded_findings(self, receiver: str) -> tuple[ReceiverFindings, Compare]:
+        entry = await self._store.get(key := FINDINGS_PREFIX + receiver)
+        findings = decode_optional(entry, _FINDINGS_CODEC.decode) or ReceiverFindings(receiver, 0)
+        return findings, Compare(key, entry.revision if entry else 0)
+
     async def list_findings(self) -> list[ReceiverFindings]:
         return list((await load_readable(self._store, FINDINGS_PREFIX, _FINDINGS_CODEC.decode)).values())
 
 
 def build_findings_write(findings: ReceiverFindings) -> Put | Delete:
     key = FINDINGS_PREFIX + findings.receiver
-    is_empty = not (findings.findings or findings.unexplained_channels)
-    return Delete(key) if is_empty else Put(key, _FINDINGS_CODEC.encode(findings))
+    return Delete(key) if findings.is_empty else Put(key, _FINDINGS_CODEC.encode(findings))
+
+
+def list_record_deletes(investigation_id: int) -> list[Delete]:
+    return list_chunked_deletes(_get_record_key(investigation_id))
 
 
 def list_closing_deletes(investigation_id: int) -> list[Delete]:

@@ -3,7 +3,6 @@
 from typing import Annotated
 
 import msgspec
-from msgspec.structs import replace
 
 from vantra.api.routing import OPERATORS, READERS, READERS_AND_LOOPS, RequestContext, RouteTable
 from vantra.api.schemas import Identifier, Input
@@ -65,6 +64,6 @@ async def list_findings(context: RequestContext, query: FindingsQuery) -> list[R
     ):
         if not redactor.covers_loop(entry.receiver):
             findings = tuple(filter(None, map(redactor.redact_finding, entry.findings)))
-            entry = replace(entry, findings=findings, unexplained_channels=())
-        result += [entry] * bool(entry.findings or entry.unexplained_channels)
+            entry = ReceiverFindings(entry.receiver, entry.investigation_id, findings)
+        result += [entry] * (not entry.is_empty)
     return result

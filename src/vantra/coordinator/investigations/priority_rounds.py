@@ -2,6 +2,7 @@
 
 The work claims its resources, so that the sweep plans nothing more there, and cancels the sweep's rounds that
 overlap its own. Its rounds are saved, reserved and entered in the ledger like any other.
+An automatic investigation cancels no round, and uses neither the incident reserve nor all hours of the day.
 """
 
 import asyncio
@@ -27,8 +28,8 @@ from vantra.planning.sweep_calendar import SweepCalendar
 from vantra.planning.sweeps.ledger import RoundUsage, SweepLedger
 from vantra.planning.sweeps.reservations import Reservation, build_reservation
 from vantra.planning.sweeps.rules import FleetStatus, RoundConstraints, SweepRules
-from vantra.protocol.rounds import DIAGNOSIS_PRIORITY_OFFSET, RoundPlan
-from vantra.protocol.sweeps import SweepPolicy
+from vantra.protocol.rounds import DIAGNOSIS_PRIORITY_OFFSET, RoundPlan, is_automatic
+from vantra.protocol.sweeps import DailyInterval, SweepPolicy
 from vantra.protocol.verdicts import UndecidedReason
 from vantra.store.interface import Compare
 from vantra.store.priority_claims import CLAIM_CODEC, PriorityClaim, build_claim_put, get_claim_key
@@ -55,6 +56,8 @@ class PriorityRounds:
         self._rounds = rounds
         self._fence = fence
         self._work_id = work_id
+        self._is_automatic = is_automatic(work_id)
+        self.measurement_hours: Sequence[DailyInterval] = ()  # If automatic, they replace the policy's.
         self._planned_after_id = 0
         self._reservations: dict[int, Reservation] = {}  # Of the other rounds, by id.
 
@@ -112,7 +115,7 @@ class PriorityRounds:
             for x, y in constraints.loops.items()
         }
         start = now + compute_lead_seconds(fleet.topology, clock.speed)
-        calendar = SweepCalendar(policy, clock.get_unix_offset())
+        calendar = self._build_calendar(policy)
         rest_end = max((x.available_at for x in loops.values()), default=now)
         earliest = max(start, min(rest_end, start + topology.settings.min_rest_seconds))
         window = (
@@ -145,7 +148,7 @@ class PriorityRounds:
             return is_free
         # Otherwise the sweep's next round would take the freed share of a fleet-wide limit again.
         has_limit = topology.settings.max_held_fraction < 1 or bool(topology.settings.max_concurrent_pushes)
-        await self.save_claim(replace(claim, is_fleet_wide=has_limit))
+        await self.save_claim(replace(claim, is_fleet_wide=has_limit and not self._is_automatic))
         return False
 
     async def save_round(self, fleet: FleetVersion, plan: RoundPlan, compares: Sequence[Compare]) -> None:
@@ -181,7 +184,7 @@ class PriorityRounds:
         index, plan, clock = active_round.index, active_round.index.plan, self._cluster.service_clock
         while not active_round.is_closed.is_set():
             claim, policy = await self.load_claim(), await self._cluster.sweeps.get_policy()
-            now, calendar = clock.get_time(), SweepCalendar(policy, clock.get_unix_offset())
+            now, calendar = clock.get_time(), self._build_calendar(policy)
             if now < plan.end and (
                 claim is None
                 or not index.holds.keys().isdisjoint(policy.excluded_loops)
@@ -200,7 +203,12 @@ class PriorityRounds:
         """The sweep's backoffs do not apply, but all held time does."""
         ledger = copy.copy(self._rounds.ledger)
         ledger.accounts = self._own_ledger.accounts
-        return SweepRules(policy, ledger).release_reserve()
+        rules = SweepRules(policy, ledger)
+        return rules if self._is_automatic else rules.release_reserve()
+
+    def _build_calendar(self, policy: SweepPolicy) -> SweepCalendar:
+        hours = self.measurement_hours or policy.measurement_hours or () if self._is_automatic else ()
+        return SweepCalendar(policy, self._cluster.service_clock.get_unix_offset(), hours)
 
     def _read_status(self, topology: Topology, policy: SweepPolicy) -> FleetStatus:
         cluster, presence, record = self._cluster, self._cluster.presence, self._cluster.election.record
@@ -261,8 +269,9 @@ class PriorityRounds:
         return not (conflicts or (needed.held_quota and excess_count > 0))
 
     def _goes_first(self, active_round: ActiveRound) -> bool:
-        """A running round of an investigation is never cancelled for other work."""
-        return 0 < active_round.index.plan.priority_id < DIAGNOSIS_PRIORITY_OFFSET
+        """A running round of an operator's investigation is never cancelled for other work."""
+        other_id = active_round.index.plan.priority_id
+        return self._is_automatic or (0 < other_id < DIAGNOSIS_PRIORITY_OFFSET and not is_automatic(other_id))
 
 
 def _count_quota(topology: Topology, plan: RoundPlan) -> int | None:

@@ -6,7 +6,7 @@ Each step starts from the stored record, so a store error and a failover are han
 import asyncio
 import logging
 import random
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 from msgspec.structs import replace
 
@@ -16,6 +16,7 @@ from vantra.coordinator.investigations.service import InvestigationService
 from vantra.coordinator.sweeps.context import ClusterState
 from vantra.coordinator.sweeps.rounds import SweepRounds
 from vantra.coordinator.tasks import supervise_job
+from vantra.fleet.topology import Topology
 from vantra.investigation import report, search
 from vantra.investigation.cases import Case
 from vantra.investigation.ranking import Ranking, rank_neighbors
@@ -24,6 +25,7 @@ from vantra.planning.investigations.planner import InvestigationPlanner, Investi
 from vantra.planning.sweeps.blocking import BlockingCondition
 from vantra.protocol.investigations import Investigation, InvestigationState, Outcome, ReceiverFindings
 from vantra.protocol.reasons import REASON_DESCRIPTIONS
+from vantra.protocol.rounds import is_automatic
 from vantra.protocol.verdicts import UndecidedReason
 from vantra.store.interface import Compare, Delete, Put, StoreError
 from vantra.store.investigations import (
@@ -48,6 +50,7 @@ async def run_investigations(
     fence: Compare,
     rng: random.Random,
     rounds: SweepRounds,
+    automatic_type: type["InvestigationRunner"],
 ) -> None:
     """Run every unfinished investigation, and end the rounds that belong to none."""
     active, tasks = Mirror(cluster.store, ACTIVE_PREFIX, bytes), dict[int, asyncio.Task[None]]()
@@ -61,14 +64,15 @@ async def run_investigations(
             round_owners = {x.priority_id for x in plans if x.is_investigation}
             for work_id in sorted({*map(int, active.values), *round_owners} - tasks.keys()):
                 priority_rounds = PriorityRounds(cluster, rounds, fence, work_id)
-                runner = InvestigationRunner(
-                    cluster, service, priority_rounds, fence, work_id, rng, reconnected_at
-                )
+                runner_type = automatic_type if is_automatic(work_id) else InvestigationRunner
+                runner = runner_type(cluster, service, priority_rounds, fence, work_id, rng, reconnected_at)
                 tasks[work_id] = group.create_task(supervise_job(runner.run))
             await active.wait_for_update()
 
 
 class InvestigationRunner:
+    wait_timeout_seconds = WAIT_TIMEOUT_SECONDS
+
     def __init__(
         self,
         cluster: ClusterState,
@@ -117,7 +121,7 @@ class InvestigationRunner:
         if request.loop not in fleet.topology.loops:
             await self._finish_investigation(Outcome.INCOMPLETE, f"{request.loop} has left the fleet.")
             return False
-        case = await self._service.load_case(fleet.topology, request)
+        case = await self._load_case(fleet.topology)
         case = case._replace(failed_senders=self._record.state.list_failed_senders())
         ranking = await self._publish_ranking(case)
         if not await self._rounds.load_claim():
@@ -131,6 +135,29 @@ class InvestigationRunner:
             await self._rounds.wait_for_poll()
         return True
 
+    async def _load_case(self, topology: Topology) -> Case:
+        return await self._service.load_case(topology, self._record.investigation.request)
+
+    async def _build_round_case(self, case: Case, step: search.Search | search.Tests | None) -> Case:
+        return case
+
+    def _rank_neighbors(self, case: Case, recordings: Sequence[Recording]) -> Ranking:
+        return rank_neighbors(case, recordings)
+
+    def _select_step(
+        self, case: Case, ranking: Ranking, holdable_ids: Collection[str]
+    ) -> search.Search | search.Tests | None:
+        return search.select_step(case, self._record.state, ranking, holdable_ids)
+
+    def _select_fallback(self, ranking: Ranking, holdable_ids: Collection[str]) -> search.Search | None:
+        return search.select_search(self._record.state, ranking, holdable_ids)
+
+    def _has_result(self, investigation: Investigation) -> bool:
+        return investigation.outcome not in (None, Outcome.INCOMPLETE)
+
+    def _merge_findings(self, previous: ReceiverFindings, investigation: Investigation) -> ReceiverFindings:
+        return report.merge_findings(previous, investigation)
+
     async def _publish_ranking(self, case: Case) -> Ranking:
         record = self._record
         if not self._ranking or self._ranking[0] != (case, record.round_ids):
@@ -140,7 +167,7 @@ class InvestigationRunner:
             ]
             self._ranking = (
                 (case, record.round_ids),
-                await self._cluster.run_blocking(rank_neighbors, case, usable),
+                await self._cluster.run_blocking(self._rank_neighbors, case, usable),
             )
         ranking, old = self._ranking[1], record.investigation
         # A finding outlasts a fleet change of its loops.
@@ -165,7 +192,8 @@ class InvestigationRunner:
             map(presence.is_online, loop_ids)
         ):
             return "Waiting for agents to connect."
-        step = search.select_step(case, state, ranking, case.senders)
+        step = self._select_step(case, ranking, case.senders)
+        case = await self._build_round_case(case, step)
         pushing_ids = [x.suspect.sender for x in step.trains] if isinstance(step, search.Tests) else []
         claim = PriorityClaim(case.list_resources(pushing_ids))
         if step:
@@ -179,11 +207,11 @@ class InvestigationRunner:
         neighborhood = topology.select_neighborhood(case.receiver.id, *case.requested_senders, *observers)
         request, constraints = await rounds.build_request(fleet, neighborhood, self._rng.getrandbits(63))
         planner = InvestigationPlanner(case, request, state.refusing_loops)
-        if not (step := search.select_step(case, state, ranking, planner.list_holdable_loops())):
+        if not (step := self._select_step(case, ranking, planner.list_holdable_loops())):
             await self._conclude_search(case, ranking)
             return None
         planned = planner.plan_round(step)
-        if not planned and (fallback := search.select_search(state, ranking, planner.list_holdable_loops())):
+        if not planned and (fallback := self._select_fallback(ranking, planner.list_holdable_loops())):
             planned = planner.plan_round(fallback)
         if not planned:
             blocked_ids = (
@@ -225,7 +253,7 @@ class InvestigationRunner:
         if usage := await self._rounds.finish_round(round_id):
             topology, old = (await self._cluster.fleets.load_current()).topology, record.investigation
             if old.request.loop in topology.loops:
-                case = await self._service.load_case(topology, old.request)
+                case = await self._load_case(topology)
                 recording = await self._repository.load_recording(self._id, round_id)
                 record = replace(
                     record, state=await self._cluster.run_blocking(search.apply_round, case, state, recording)
@@ -251,7 +279,7 @@ class InvestigationRunner:
             reason = f"{loop_id} cannot take part ({condition.reason}). {remedy}"
         is_lasting = bool(conditions) and conditions[0][1].reason in _LASTING_REASONS
         since = self._record.waiting_since or now
-        if is_lasting or self._record.investigation.findings or now - since >= WAIT_TIMEOUT_SECONDS:
+        if is_lasting or self._record.investigation.findings or now - since >= self.wait_timeout_seconds:
             await self._conclude_search(case, ranking, reason)
             return None
         await self._save_record(replace(self._record, waiting_since=since))
@@ -281,15 +309,14 @@ class InvestigationRunner:
             unobserved_loops=unobserved_loops,
         )
         writes: list[Put | Delete] = [*list_closing_deletes(self._id)]
-        if outcome not in (None, Outcome.INCOMPLETE):
+        if self._has_result(investigation):
             writes.append(await self._build_findings_write(investigation))
-        await self._save_record(InvestigationRecord(investigation), writes)
+        await self._save_record(InvestigationRecord(investigation, baseline=record.baseline), writes)
         logger.info("Investigation %d is %s: %s", self._id, investigation.state, detail)
 
     async def _build_findings_write(self, investigation: Investigation) -> Put | Delete:
-        receiver = investigation.request.loop
-        previous = await self._repository.load_findings(receiver) or ReceiverFindings(receiver, 0)
-        return build_findings_write(report.merge_findings(previous, investigation))
+        previous, _ = await self._repository.load_guarded_findings(investigation.request.loop)
+        return build_findings_write(self._merge_findings(previous, investigation))
 
     async def _update_investigation(self, **fields: object) -> None:
         await self._save_record(

@@ -24,9 +24,10 @@ from vantra.protocol.investigations import (
     InvestigationState,
     ReceiverFindings,
 )
+from vantra.protocol.rounds import is_automatic
 from vantra.protocol.sweeps import ConflictError
 from vantra.store.interface import Delete, Store, StoreFullError
-from vantra.store.investigations import RETAINED_COUNT, InvestigationRepository
+from vantra.store.investigations import RETAINED_COUNT, InvestigationRecord, InvestigationRepository
 from vantra.store.priority_claims import PriorityClaim, get_claim_key
 from vantra.store.sweeps import SweepRepository
 
@@ -84,7 +85,11 @@ class InvestigationService:
         detail = msgspec.json.encode(request).decode()[:MAX_TEXT_LENGTH]
         while True:
             last_id, guard = await self.repository.load_counter()
-            active = await self.repository.load_active_receivers()
+            active = {
+                x: y
+                for x, y in (await self.repository.load_active_receivers()).items()
+                if not is_automatic(x)
+            }
             for other_id in (x for x, receiver in active.items() if receiver == request.loop):
                 other = await self.get_investigation(other_id)
                 if other.request != request or other.state is not InvestigationState.RUNNING:
@@ -115,7 +120,7 @@ class InvestigationService:
             )
             audit_put = self._audit.build_put(actor, "start_investigation", str(investigation.id), detail)
             if await self.repository.create_record(
-                investigation, PriorityClaim(case.list_resources()), guard, audit_put
+                InvestigationRecord(investigation), PriorityClaim(case.list_resources()), [guard], audit_put
             ):
                 return investigation
 
@@ -172,9 +177,10 @@ class InvestigationService:
                 if loops.keys() >= set(x.senders) and (is_own or loop_id in x.senders)
             )
             # Any neighbor may have a part in what is unexplained.
-            channels = entry.unexplained_channels if is_own or receiver else ()
-            if findings or channels:
-                result.append(replace(entry, findings=findings, unexplained_channels=channels))
+            shown = entry if is_own or receiver else ReceiverFindings(entry.receiver, entry.investigation_id)
+            suspects = tuple(x for x in entry.suspects if is_own or x.sender == loop_id)
+            if not (shown := replace(shown, findings=findings, suspects=suspects)).is_empty:
+                result.append(shown)
         return result
 
     async def load_case(self, topology: Topology, request: InvestigationRequest) -> Case:

@@ -56,6 +56,7 @@ from vantra.protocol.verdicts import DAY_SECONDS, UndecidedReason
 from vantra.store.groups import GroupedStore, revoke_stale_fences
 from vantra.store.history import HistoryRecord, build_history_put
 from vantra.store.interface import Compare
+from vantra.store.screening import build_due_put
 from vantra.store.sweeps import CostRecord, SweepControl, require_commit
 
 logger = logging.getLogger(__name__)
@@ -72,9 +73,15 @@ class SweepDriver:
         self._assignments = AssignmentCache(cluster)
 
     async def run(
-        self, leadership: Leadership, run_priority_work: Callable[[SweepRounds], Awaitable[None]]
+        self,
+        leadership: Leadership,
+        run_priority_work: Callable[[SweepRounds, SweepReceivers, asyncio.Event], Awaitable[None]],
     ) -> None:
-        """`run_priority_work` runs beside the sweeps, and shares their ledger and reservations."""
+        """`run_priority_work` runs beside the sweeps, and shares their ledger and reservations.
+
+        Its event is set whenever the control record may have changed, from the end of the first sweep on.
+        """
+        self._has_new_control = asyncio.Event()
         self._fence = leadership.fence
         self._rounds = SweepRounds(self._cluster, self._fence)
         self._receivers = SweepReceivers(self._cluster, self._fence, self._rounds.false_alarms, {})
@@ -94,7 +101,9 @@ class SweepDriver:
                     self._rounds.reports.run(),
                     self._rounds.amplitudes.run(),
                     supervise_job(self._activator.run),
-                    supervise_job(lambda: run_priority_work(self._rounds)),
+                    supervise_job(
+                        lambda: run_priority_work(self._rounds, self._receivers, self._has_new_control)
+                    ),
                     repeat_steps(self._run_step),
                 )
         finally:
@@ -104,6 +113,8 @@ class SweepDriver:
         cluster = self._cluster
         await self._rounds.amplitudes.wait_until_loaded()
         control, control_guard = await cluster.sweeps.repository.load_control()
+        if control.sweep and (control.sweep.id > 1 or control.sweep.state.is_finished):
+            self._has_new_control.set()
         await self._rounds.claim_rounds([self._fence])  # No round of an earlier control record follows.
         head, _ = await cluster.fleets.repository.load_head()
         self._receivers.fleet = fleet = await cluster.fleets.load_version(head.reconciled_version)
@@ -375,8 +386,10 @@ class SweepDriver:
         await self._reconciler.save_snapshot(context.fleet)
         shards = await cluster.snapshots.encode_archive(context.fleet)
         require_commit(await cluster.history.save_archive(sweep.id, shards, context.compares))
-        put = build_history_put(HistoryRecord(sweep, sum(map(len, shards)), len(shards)))
-        require_commit(await cluster.sweeps.repository.save_control(control, context.compares, None, [put]))
+        puts = [build_history_put(HistoryRecord(sweep, sum(map(len, shards)), len(shards)))]
+        if sweep.kind == "full" and sweep.state is SweepState.COMPLETED:
+            puts.append(build_due_put(sweep))
+        require_commit(await cluster.sweeps.repository.save_control(control, context.compares, None, puts))
         logger.info("Sweep %d is %s: %r", sweep.id, sweep.state, sweep.progress)
 
     def _notify_publisher(self) -> None:

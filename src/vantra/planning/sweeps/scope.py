@@ -59,7 +59,8 @@ def validate_scope(topology: Topology, scope: PairScope) -> None:
         if not is_candidate_pair(topology, sender, receiver):
             raise ValueError(
                 f"pair {sender!r} -> {receiver!r} cannot be tested: the sender must be another loop, "
-                "with parameters and a resource that reaches one of the receiver's channels"
+                "with parameters and a resource that reaches one of the receiver's channels. "
+                "An investigation of the receiver can test a sender on any resource"
             )
     if not expand_scope(topology, scope):
         raise ValueError(

@@ -30,6 +30,7 @@ from vantra.simulation.virtual.snapshot import StoreSnapshot, restore_snapshot
 from vantra.simulation.virtual.store import StoreCluster
 from vantra.store.interface import StoreError, StoreUnavailableError
 from vantra.store.memory import MemoryStore
+from vantra.store.screening import has_pending_screens
 from vantra.store.sweeps import CONTROL_CODEC, CONTROL_KEY
 
 Result = TypeVar("Result")
@@ -231,6 +232,13 @@ class Deployment:
             # A batch of new loops may have started meanwhile.
             is_pending = is_pending or await self.retry_request(has_pending_retest)
             is_pending &= self.event_loop.now < deadline
+
+    async def wait_for_screens(self, deadline: float) -> None:
+        """Wait for the automatic investigations that follow a full sweep."""
+        while self.event_loop.now < deadline and await self.retry_request(
+            lambda x: has_pending_screens(x.store)
+        ):
+            await asyncio.sleep(POLL_SECONDS)
 
     async def take_snapshot(self) -> StoreSnapshot:
         entries = await self.store.read_all_entries()

@@ -14,6 +14,7 @@ import msgspec
 from vantra.coordinator.node import Coordinator
 from vantra.protocol import views
 from vantra.protocol.diagnoses import DiagnosisRequest, LimitRow
+from vantra.protocol.investigations import ReceiverFindings
 from vantra.protocol.sweeps import Sweep
 from vantra.simulation.change_operator import ChangeOperator
 from vantra.simulation.fault_injector import FaultInjector
@@ -36,6 +37,7 @@ from vantra.simulation.virtual.deployment import Deployment, export_verdicts
 from vantra.simulation.virtual.event_loop import SimulationError, VirtualEventLoop
 from vantra.simulation.virtual.fleet_changes import VirtualFleetService, VirtualTuners, end_changes
 from vantra.simulation.virtual.snapshot import StoreSnapshot, save_snapshot
+from vantra.store.screening import load_screening
 
 Result = TypeVar("Result")
 
@@ -56,6 +58,8 @@ class SimulationResult:
     limits: list[LimitRow] | None = None  # Of a diagnosis.
     changes: list[ChangeRow] = dataclasses.field(default_factory=list)
     waits: list[WaitRow] = dataclasses.field(default_factory=list)
+    findings: list[ReceiverFindings] = dataclasses.field(default_factory=list)
+    screening_held_loop_hours: float = 0.0  # The screens follow the last of `actuations`.
 
     def build_record(self) -> RunRecord:
         return RunRecord(
@@ -129,6 +133,10 @@ def run_simulation(
         else:
             await deployment.wait_for_retests(MAX_SWEEP_SECONDS)
         actuations, waits = list(deployment.actuations), list(deployment.waits)
+        if not scenario.plant.changes:
+            await deployment.wait_for_screens(MAX_SWEEP_SECONDS)
+        screening, _ = await deployment.retry_request(lambda node: load_screening(node.store))
+        findings = await deployment.retry_request(lambda node: node.investigations.list_findings())
         # An undecided pair keeps its verdict of an earlier sweep, which is not a result of this run.
         verdicts = [
             row for row in await deployment.retry_request(export_verdicts) if row.sweep_id >= sweep.id
@@ -139,7 +147,16 @@ def run_simulation(
         await operator_task
         snapshot = await deployment.take_snapshot()
         return SimulationResult(
-            sweep, verdicts, actuations, injector.rows, snapshot, limits, operator.rows, waits
+            sweep,
+            verdicts,
+            actuations,
+            injector.rows,
+            snapshot,
+            limits,
+            operator.rows,
+            waits,
+            findings,
+            screening.held_seconds / 3600,
         )
 
     with contextlib.closing(deployment):

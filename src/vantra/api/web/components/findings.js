@@ -43,13 +43,38 @@ export function createFindingNotice(finding) {
   );
 }
 
-export const createUnexplainedNotice = (receiver, { channel, unexplained, unit }) =>
+export const createUnexplainedNotice = (receiver, { channel, unexplained, unit, spike_count: spikeCount }) =>
   createNotice(
     "warning",
-    `Together, the neighbors add ${formatQuantity(unexplained, unit)} (root mean square) to ${channel} of `,
+    unexplained
+      ? `Together, the neighbors add ${formatQuantity(unexplained, unit)} (root mean square) to ${channel} of `
+      : `While its neighbors optimized, there were ${spikeCount} spikes on ${channel} of `,
     createLoopLink(receiver),
     ", which no pair explains.",
   );
+
+const createSuspectNotice = (receiver, suspect) =>
+  createNotice(
+    "warning",
+    createLoopLink(suspect.sender),
+    " may harm ",
+    createLoopLink(receiver),
+    `: ${formatEffect(suspect)} in the screens after the sweep. No randomized test has confirmed that.`,
+  );
+
+function createExcessNoiseNotice(receiver, { channel, unit, noise, usual_noise: usualNoise, basis }) {
+  const [size, usualSize] = [noise, usualNoise].map((value) => formatQuantity(value, unit));
+  const source = basis === "earlier_sweeps" ? "in earlier sweeps" : "on similar channels";
+  return createNotice(
+    "warning",
+    `The noise on ${channel} of `,
+    createLoopLink(receiver),
+    basis === "operating_point"
+      ? ` is ${size} at its operating point, against ${usualSize} in the sweep. No coupling explains that.`
+      : ` was ${size} in the sweep, against ${usualSize} ${source}. Its uncoupled verdicts rule out only effects ` +
+          "far above the usual noise. A loop on an undeclared resource may cause that.",
+  );
+}
 
 /** `selection` has `loop`, `receiver` and `resource`, all optional. */
 export async function loadFindingNotices(selection) {
@@ -58,6 +83,8 @@ export async function loadFindingNotices(selection) {
     notices = (await getJson("findings", selection)).flatMap((entry) => [
       ...entry.findings.map(createFindingNotice),
       ...entry.unexplained_channels.map((channel) => createUnexplainedNotice(entry.receiver, channel)),
+      ...entry.excess_noise.map((excess) => createExcessNoiseNotice(entry.receiver, excess)),
+      ...entry.suspects.map((suspect) => createSuspectNotice(entry.receiver, suspect)),
     ]);
   } catch (error) {
     // The page itself reports an invalid selection.

@@ -72,6 +72,9 @@ function createRankingTable({ ranking }) {
 function createInvestigationCard(investigation) {
   const { id, state, outcome, detail, next_update_at: updateTime, channels } = investigation;
   const noise = channels.map((summary) => `${summary.channel} ${formatQuantity(summary.noise, summary.unit)}`);
+  const bounds = channels
+    .filter((summary) => summary.ruled_out_effect && investigation.findings.length === 0)
+    .map((summary) => `${summary.channel} ${formatQuantity(summary.ruled_out_effect, summary.unit)}`);
   return createCard(
     `Investigation ${id}`,
     createElement(
@@ -90,7 +93,8 @@ function createInvestigationCard(investigation) {
       `Started ${formatTime(investigation.started_at)} by ${investigation.started_by}. `,
       `${formatPlural(investigation.neighbor_count, "neighbor")}, `,
       `${formatCount(investigation.held_loop_hours)} held loop-hours.`,
-      noise.length > 0 && ` Noise: ${noise.join(", ")}. A harm below about 3 times that may be missed.`,
+      noise.length > 0 && ` Noise: ${noise.join(", ")}.`,
+      bounds.length > 0 && ` A harm below this may be missed: ${bounds.join(", ")}.`,
     ),
   );
 }
