@@ -46,6 +46,7 @@ async def export_map(
     export_format = export_format or ExportFormat.JSONL
     if session.is_json and export_format is not ExportFormat.JSONL:
         raise CommandError(f"--json selects JSON Lines, which conflicts with the format {export_format}")
+    entries = [] if sweep else await session.client.get("/v1/findings")
     chunks = session.client.stream_body(
         "/v1/export", format=export_format, coupled_only=coupled_only, sweep=sweep
     )
@@ -53,6 +54,12 @@ async def export_map(
         async for chunk in chunks:
             file.write(chunk)
         file.flush()
+    if entries:
+        print(
+            f"The export lacks what was found for {len(entries)} receivers beyond their verdicts, such as "
+            "joint harms and unusual noise. `vantra findings --json` has that.",
+            file=sys.stderr,
+        )
 
 
 @contextmanager
