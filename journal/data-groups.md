@@ -70,6 +70,9 @@ A snapshot has a revision for each store. A first version used 0 for a group wit
 An observation reads its sole writer, its leases, the locks and the fleet's head in turn. Those now share one request of a worker every 0.25 s, which bounds them at 320 a second on 80 workers, plus one for each further 128 keys.
 In the simulation it saves only 0.4 requests for each analysis, because its workers are nearly idle. The analyses then start less aligned, which adds 0.2 requests in the groups.
 
+The state and the head were one read in one etcd. We assumed that the head only had to be the later of the two, because the save would then fail. But a whole reconciliation fits between them,
+and the detector raised an error on a state with a sender that the fleet no longer had, in 3 of 60 fault schedules with fleet changes. An analysis now reads the state's revision again if its neighbourhood was reconciled recently.
+
 We rejected taking the fleet's head from the watch. The analysis must see a loop that joined during the hold, and a watch can stall.
 
 ## The workers' CPU time

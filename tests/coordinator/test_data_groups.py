@@ -6,14 +6,16 @@ import pytest
 from msgspec.structs import replace
 
 from tests.coordinator.sweep_harness import DAY, HOUR, SweepHarness
+from vantra.coordinator.analysis import detector_service
 from vantra.coordinator.maps.head_relay import BYPASS_SECONDS
 from vantra.fleet.model import Channel
 from vantra.protocol.sweeps import SweepState
 from vantra.protocol.verdicts import UndecidedReason
 from vantra.simulation.virtual.store import StoreClient
-from vantra.store.fleets import FLEET_HEAD_KEY
+from vantra.store.fleets import FLEET_HEAD_KEY, FleetRepository
 from vantra.store.interface import Put
 from vantra.store.placement import compute_group_index, is_group_key
+from vantra.store.receiver_states import decode_state
 from vantra.store.receivers import COUPLING_HEAD_KEY, DEMAND_PREFIX, ReceiverRepository
 
 GROUP_COUNT = 4
@@ -119,6 +121,38 @@ def test_delayed_save_of_a_cancelled_sweep_is_refused(harness, monkeypatch):
         is_released.set()
         await asyncio.sleep(60)
         assert results == ["delayed", None]
+
+
+def test_reconciliation_between_the_reads_of_state_and_head_repeats_them(harness, monkeypatch):
+    load_receivers, is_released, layouts = ReceiverRepository.load_encoded_receivers, asyncio.Event(), []
+    analyze_stored_hold, delayed_ids = detector_service.analyze_stored_hold, []
+
+    async def delay_first_read(repository, receiver_ids):
+        states = await load_receivers(repository, receiver_ids)
+        if receiver_ids == ["b"] and count_events(harness, "analyses_started") and not delayed_ids:
+            delayed_ids.extend(receiver_ids)
+            await is_released.wait()
+        return states
+
+    def record_layout(state, observation, context, detector):
+        if observation.loop == "b":
+            layouts.append((decode_state(state).open_senders, context.current_topology.list_senders("b")))
+        return analyze_stored_hold(state, observation, context, detector)
+
+    monkeypatch.setattr(ReceiverRepository, "load_encoded_receivers", delay_first_read)
+    monkeypatch.setattr(detector_service, "analyze_stored_hold", record_layout)
+
+    @harness.run_script
+    async def run_test():
+        await harness.start_sweep()
+        await harness.wait_until(lambda: delayed_ids, "an analysis", DAY)
+        fleet = harness.initial_fleet
+        await harness.call_service("fleets.apply_fleet", replace(fleet, loops=fleet.loops[:2]))
+        while (await FleetRepository(harness.store.data).load_head())[0].reconciled_version < 2:
+            await asyncio.sleep(0.1)
+        is_released.set()
+        await harness.wait_until(lambda: layouts, "the detector")
+        assert layouts == [(("a",), ["a"])]
 
 
 def test_replaced_leader_writes_to_no_group(harness):

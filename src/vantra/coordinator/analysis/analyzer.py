@@ -29,9 +29,9 @@ from vantra.detection.analysis import HoldContext
 from vantra.protocol.records import LeaseState
 from vantra.store.batching import BATCH_SIZE, BatchTimer, create_batching_store
 from vantra.store.fleets import FLEET_HEAD_KEY, decode_fleet_head
-from vantra.store.groups import find_data_index, list_data_stores
+from vantra.store.groups import GroupedStore, find_data_index, list_data_stores
 from vantra.store.interface import Compare, Store
-from vantra.store.receivers import ReceiverRepository
+from vantra.store.receivers import RECEIVER_PREFIX, ReceiverRepository
 
 # Several times what the nodes analyse for one worker at once, so that each free node finds work for itself.
 MAX_CONCURRENT_ANALYSES = 16 * BATCH_SIZE
@@ -62,6 +62,7 @@ class Analyzer:
         self._statistics = statistics
         self._retry = partial(retry_store_errors, retry_seconds=timing.retry_seconds)
         self._timing = timing
+        self._reconciled_version = 0  # The highest that a head has shown.
         self._backlog = Backlog(store)
         self._start_timer, self._save_timer = BatchTimer(), BatchTimer()
         # Each data group has its own slots, so that the analyses of an unavailable one block no others.
@@ -122,14 +123,21 @@ class Analyzer:
         receivers, get_time = self._receivers, asyncio.get_running_loop().time
         loop_id, round_id = packed.header.loop, packed.header.round_id
         # The head is not older than the state, so the save fails if a reconciliation changes the state.
+        reconciled_version = self._reconciled_version
         stored, entry = await self._retry(partial(receivers.load_receiver_and_key, loop_id, FLEET_HEAD_KEY))
         head, guard = decode_fleet_head(entry)
+        self._reconciled_version = max(self._reconciled_version, head.reconciled_version)
         fleet = await self._retry(partial(self._fleets.resolve_head, head, guard))
         round_guard, planned, result = active_round.retained_guard, active_round.fleet, None
         if stored and fleet.has_same_receiver(planned, loop_id):
             version = fleet.record.get_neighborhood_version(fleet.topology.loops[loop_id])
             if version > head.reconciled_version:
                 return None
+            if version > reconciled_version and isinstance(self._store, GroupedStore):
+                # The reconciliation may lie between the two reads. The detector would get the earlier layout.
+                record = await self._retry(partial(self._store.get, RECEIVER_PREFIX + loop_id))
+                if not record or record.revision != stored.revision:
+                    return False
             inputs = encode_inputs(
                 packed, replace(context, topology=fleet.topology) if version > planned.version else context
             )
