@@ -52,10 +52,12 @@ def test_control_store_gets_no_key_of_a_receiver(harness):
         await harness.assert_complete_map()
         assert len(await harness.read_pairs(sweep_id=sweep.id)) == 6
         assert not [x.key for x in (await harness.store.data.get_range("")).entries if is_group_key(x.key)]
+        for group in harness.store.groups:
+            assert len((await group.data.get_range("fence/")).entries) <= 2
+        await harness.wait_for_screens(harness.event_loop.now + DAY)
         await asyncio.sleep(HOUR)
         for group in harness.store.groups:
             assert not (await group.data.get_range("report/")).entries
-            assert len((await group.data.get_range("fence/")).entries) <= 2
 
 
 def test_outage_of_a_group_delays_only_its_own_saves_and_loses_no_hold(harness):
