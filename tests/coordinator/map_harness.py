@@ -62,10 +62,10 @@ class LaggingStore:
 
 
 class MapNode:
-    def __init__(self, store, clock, audit):
+    def __init__(self, store, clock, audit, undo_log=None):
         self.store, self.receivers, self.history = store, ReceiverRepository(store), HistoryRepository(store)
         self.fleets = FleetRegistry(store, audit, run_inline)
-        self.snapshots = MapSnapshots(store, self.fleets, run_inline)
+        self.snapshots = MapSnapshots(store, self.fleets, run_inline, undo_log)
         self.maps = MapReader(store, self.fleets, self.snapshots, run_inline)
         rounds = RoundFeed(store, self.fleets, run_inline)
         self.sweeps = SweepService(store, self.fleets, rounds, clock, audit, run_inline)
@@ -75,11 +75,11 @@ class MapNode:
 
 
 @asynccontextmanager
-async def open_nodes(groups=()):
+async def open_nodes(groups=(), undo_log=None):
     store = combine_stores(MemoryStore(), groups)
     clock = ServiceClock(MonotonicClock(), lambda: 1e9, 0.0)
     audit = AuditLog(store, clock, random.Random(1))
-    nodes = [MapNode(store, clock, audit), MapNode(wrap_stores(store, LaggingStore), clock, audit)]
+    nodes = [MapNode(store, clock, audit, undo_log), MapNode(wrap_stores(store, LaggingStore), clock, audit)]
     async with asyncio.TaskGroup() as group:
         tasks = [group.create_task(node.run()) for node in nodes]
         await nodes[0].fleets.apply_fleet(FLEET)

@@ -1,16 +1,22 @@
 """Queries on a map whose receivers are in several data groups."""
 
+import asyncio
 import random
 
 import pytest
 
+from tests.agent.harness import use_virtual_time
 from tests.coordinator import test_map_reader
 from tests.coordinator.map_harness import archive_map, list_names, open_nodes, save_random_map, save_row
 from tests.coordinator.sweep_records import build_verdict
+from vantra.coordinator.maps.undo_recorder import UndoRecorder
+from vantra.coordinator.tasks import run_inline
 from vantra.store.history import RETAINED_FULL_SWEEPS
 from vantra.store.interface import CompactedError, Compare, StoreUnavailableError
 from vantra.store.memory import MemoryStore
 from vantra.store.placement import compute_group_index
+from vantra.store.snapshot_reads import CursorPin
+from vantra.store.undo_log import UndoLog
 
 GROUP_COUNT = 8
 GROUP_INDEXES = {x: compute_group_index(x, GROUP_COUNT) for x in "abcm"}
@@ -97,6 +103,26 @@ async def test_cursor_expires_with_the_revision_of_one_group(nodes, groups):
     await group.compact(group.revision)
     with pytest.raises(CompactedError):
         await nodes[0].maps.list_pairs(cursor=page.next_cursor)
+
+
+@use_virtual_time
+async def test_undo_log_continues_a_cursor_after_every_group_is_compacted(groups):
+    log = UndoLog()
+    async with open_nodes(groups, log) as (node, _):
+        recorder = asyncio.create_task(UndoRecorder(node.store, log, run_inline).run())
+        expected = await save_random_map(node, random.Random(1), 1)
+        await asyncio.sleep(1)
+        first = await node.maps.list_verdicts(limit=1)
+        await CursorPin().renew(node.store)
+        await save_random_map(node, random.Random(2), 2)
+        await asyncio.sleep(3)
+        for group in groups:
+            await group.compact(group.revision)
+        rest = await node.maps.list_verdicts(cursor=first.next_cursor)
+        recorder.cancel()
+    assert [(x.sender, x.receiver, x.version) for x in first.items + rest.items] == [
+        (x.sender, x.receiver, 1) for x in expected
+    ]
 
 
 async def test_retention_deletes_the_shards_in_the_groups(nodes, groups):
