@@ -20,7 +20,9 @@ async def supervisor(tmp_path, monkeypatch):
     monkeypatch.setattr(member_disk.shutil, "disk_usage", lambda _: Mock(free=300 * MIB))
     async with create_node_cluster(tmp_path) as cluster:
         cluster.configs[0].data_directory.mkdir(exist_ok=True)
-        exchange = Mock(local=NodeReport(), has_duplicate=AsyncMock(return_value=False))
+        exchange = Mock(
+            local=NodeReport(), has_duplicate=AsyncMock(return_value=False), other_group_names=set()
+        )
         exchange.collect_reports = AsyncMock(return_value={"node-0": exchange.local})
         supervisor = member.MemberSupervisor(cluster.configs[0], tmp_path / "etcd", exchange, ())
         supervisor._fetch_history, supervisor._rejoin_cluster = AsyncMock(), AsyncMock()

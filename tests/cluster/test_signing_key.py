@@ -7,17 +7,21 @@ import time
 import pytest
 
 from tests.cluster.harness import create_node_cluster, run_vantra, wait_until
+from tests.cluster.test_joined_nodes import add_node, open_client, wait_for_response
 from vantra.api.client import ApiClient
 from vantra.api.credentials import CredentialError, Role, generate_signing_key, issue_credential
 from vantra.api.errors import ApiError
 from vantra.api.signing_keys import CLUSTER_DIGEST_KEY, NODE_DIGEST_PREFIX
 from vantra.cluster.backup import load_backup, write_backup
+from vantra.cluster.children import create_worker_process
 from vantra.cluster.config import load_node_config
 from vantra.cluster.errors import ClusterError
 from vantra.cluster.key_rotation import NodeKey
+from vantra.coordinator.membership.election import HEARTBEAT_CODEC, NODE_PREFIX
 from vantra.store.format import FORMAT_KEY, FORMAT_VALUE
 from vantra.store.interface import Put
 from vantra.store.memory import MemoryStore
+from vantra.store.mirror import load_readable
 
 
 async def wait_for_outcome(config, signing_key, expected):
@@ -133,6 +137,30 @@ async def test_key_of_a_restored_backup_is_refused_once_the_cluster_has_another(
         (config.directory / "signing.key").write_text(leaked_key)
         with pytest.raises(ClusterError, match="was retired"):
             await NodeKey(config, False).check_key(restored_store)
+
+
+async def test_node_with_a_retired_key_is_not_serving_so_the_other_is_not_drained(tmp_path):
+    async with create_node_cluster(tmp_path / "cluster", node_count=1) as cluster:
+        add_node(cluster)
+        cluster.start_nodes(0, worker_count=1)
+        client, config = open_client(cluster, 0), cluster.configs[1]
+        await wait_for_response(client, "/readyz")
+        cluster.start_nodes(1)
+        await wait_for_response(client, "/v1/nodes", lambda nodes: len(nodes) == 2)
+        worker = create_worker_process(
+            config, 0, signing_key=generate_signing_key(), log_path=tmp_path / "log"
+        )
+        cluster.resources.callback(worker.kill)
+        worker.start()
+
+        async def list_refusals():
+            heartbeats = await load_readable(cluster.store, NODE_PREFIX + config.name, HEARTBEAT_CODEC.decode)
+            return [x for x in heartbeats.values() if x.is_refusing]
+
+        await wait_until(list_refusals)
+        assert [node["state"] for node in await client.get("/v1/nodes")] == ["serving", "down"]
+        with pytest.raises(ApiError, match="no other node"):
+            await client.post("/v1/nodes/drain", {"name": "node-0"})
 
 
 @pytest.mark.xfail(strict=True, reason="replaced_key_is_accepted_again")

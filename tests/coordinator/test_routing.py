@@ -3,6 +3,7 @@
 import asyncio
 import dataclasses
 from collections import Counter
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
@@ -11,7 +12,8 @@ from tests.coordinator.test_partitions import build_chain, build_scenario
 from tests.simulation.schedules import list_failed_checks
 from vantra.agent import routes
 from vantra.coordinator.membership import presence_writer
-from vantra.coordinator.membership.election import CoordinatorRole
+from vantra.coordinator.membership.election import HEARTBEAT_CODEC, NODE_PREFIX, CoordinatorRole, Heartbeat
+from vantra.coordinator.sessions import moves as session_moves
 from vantra.planning.sweeps.placement import place_partitions
 from vantra.protocol.messages import Rebalance
 from vantra.protocol.nodes import NodeState
@@ -21,6 +23,7 @@ from vantra.simulation.faults.runner import _run_sweep, check_history
 from vantra.simulation.faults.schedule import FaultSchedule, generate_partitioned_schedule
 from vantra.simulation.virtual.deployment import Deployment
 from vantra.simulation.virtual.runner import run_strictly
+from vantra.store.interface import Put
 
 PLANNING_NODE_COUNT = 3
 
@@ -134,6 +137,29 @@ def test_agents_move_once_without_a_void_and_workers_skip_other_rounds():
     progress = run_ring(observe_routes).sweep.progress
     assert progress.voids == progress.receiver_voids == {}
     assert counts[False] > 0 and counts[True] > 0
+
+
+def test_worker_above_the_mean_of_its_node_sends_routed_agents_back_to_that_node(monkeypatch):
+    monkeypatch.setattr(session_moves, "MIN_EXCESS_SESSIONS", 0)
+
+    async def add_empty_worker(deployment):
+        await wait_for_routes(deployment)
+        node, before, counts = deployment.nodes[-1], get_agent_nodes(deployment), count_moves(deployment)
+        for name in (node.id, f"{node.id}0"):  # The second is another node, whose name has the same prefix.
+            heartbeat = Heartbeat(0, 0.0, 0.0, CoordinatorRole.SERVER, name, 1000 * (name != node.id))
+            put = Put(f"{NODE_PREFIX}{name}.9", HEARTBEAT_CODEC.encode(heartbeat))
+            await node.coordinator.store.commit([], [put])
+        router = node.coordinator.router
+        mean = await router.load_mean_worker_load()
+        assert mean == node.coordinator.connections.session_count / 2
+        with monkeypatch.context() as patch:  # The leader soon deletes a heartbeat that is not renewed.
+            patch.setattr(router, "load_mean_worker_load", AsyncMock(return_value=mean))
+            await deployment.wait_until(lambda: counts, "a move", 3600)
+        await asyncio.sleep(60)
+        assert {before[x] for x in counts} == {node.id} and get_agent_nodes(deployment) == before
+
+    progress = run_ring(add_empty_worker).sweep.progress
+    assert progress.voids == progress.receiver_voids == {}
 
 
 def test_agents_without_routes_stay_and_get_every_round(monkeypatch):

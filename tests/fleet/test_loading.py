@@ -11,7 +11,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from vantra.documents.errors import DocumentError
-from vantra.fleet.loading import MAX_FLEET_BYTES, load_fleet, parse_fleet
+from vantra.fleet.loading import MAX_FLEET_BYTES, MIN_BATCHED_BYTES, load_fleet, parse_fleet
+from vantra.fleet.model import Channel, Fleet, Loop, Resource
 
 FLEET_YAML = """\
 settings: {false_alarm_rate: 1e-3}
@@ -171,7 +172,6 @@ def test_alias_expansion_is_limited():
     [
         (0, 1, "loops has 0 entries"),
         (1001, 1, "resource 'r0' has 1,001 loops: the limit is 1,000"),
-        (1000, 21, "20,979,000 ordered pairs"),
         (1000, 3, "loop 'l0': the number of senders that reach it is 2997: the limit is 2000"),
         (1000, 1, "summed over its channels, is 31968: the limit is 30000"),
         (2, 33, "exclusion groups is 33: the limit is 32"),
@@ -184,6 +184,26 @@ def test_size_limits_are_enforced(loop_count, resource_count, message):
         parse_fleet(
             encode_uniform_fleet(loop_count, resource_count, parameters=parameters, channels=channels)
         )
+
+
+def test_pairs_of_all_resources_count_toward_one_limit():
+    fleet = json.loads(encode_uniform_fleet(3000, 63))
+    for index, loop in enumerate(fleet["loops"]):
+        loop["resources"] = loop["resources"][index % 3 :: 3]
+    with expect_error("62,937,000 ordered pairs"):
+        parse_fleet(json.dumps(fleet).encode())
+
+
+def test_large_fleet_is_checked_as_strictly_as_a_small_one():
+    """Its loops share their channels, and text that the program has written takes a faster path."""
+    loops = tuple(Loop(f"l{x}", (f"r{x // 10}",), (Channel("c", (f"r{x // 10}",)),)) for x in range(20_000))
+    fleet = Fleet(tuple(Resource(f"r{x}") for x in range(2000)), loops)
+    data = msgspec.json.encode(fleet)
+    assert len(data) > MIN_BATCHED_BYTES and parse_fleet(data) == fleet
+    with expect_error("duplicate key 'id'"):
+        parse_fleet(data.replace(b'{"id":"l77",', b'{"id":"other","id":"l77",'))
+    with expect_error("loop 'l77': channels['c'].resources[0] is 'r7': must be one of the loop's resources"):
+        parse_fleet(data.replace(b'"l77","resources":["r7"]', b'"l77","resources":["r8"]'))
 
 
 def test_every_default_probe_counts_toward_the_tests_of_the_fleet():

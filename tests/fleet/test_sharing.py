@@ -1,7 +1,7 @@
 import msgspec
 
 from vantra.fleet.model import Channel, Fleet, Loop, Parameter, Resource
-from vantra.fleet.sharing import share_equal_values
+from vantra.fleet.sharing import ValueSharer
 
 
 def test_equal_values_become_one_object_and_the_fleet_is_unchanged():
@@ -12,7 +12,8 @@ def test_equal_values_become_one_object_and_the_fleet_is_unchanged():
         for name, zero in (("a", 0.0), ("b", 0.0), ("c", -0.0))
     )
     data = msgspec.json.encode(Fleet((Resource("feed"),), loops))
-    fleet = share_equal_values(msgspec.json.decode(data, type=Fleet))
+    fleet = msgspec.json.decode(data, type=Fleet)
+    fleet = Fleet(fleet.resources, tuple(map(ValueSharer().share_loop, fleet.loops)))
     first, second, _ = fleet.loops
     assert first.channels[0] is second.channels[0] and first.parameters is second.parameters
     assert msgspec.json.encode(fleet) == data

@@ -79,6 +79,9 @@ class AccessControl:
     def is_loaded(self) -> bool:
         return self._mirror.revision > 0 and self._is_key_accepted
 
+    def has_key_defect(self) -> bool:
+        return self._key_defect is not None
+
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
             group.create_task(self._mirror.run())

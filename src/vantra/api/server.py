@@ -193,6 +193,7 @@ def _create_services(
     access = AccessControl(
         coordinator.store, settings.signing_key, state_directory / "revocations", settings.can_replace_key
     )
+    coordinator.election.is_refusing = access.has_key_defect
     return Services(
         settings.worker_id,
         store,

@@ -27,7 +27,7 @@ from vantra.files import open_atomically
 from vantra.store.fleets import FLEET_HEAD_KEY
 from vantra.store.format import FORMAT_KEY, FORMAT_VALUE, RESTORING
 from vantra.store.group_identity import GROUP_IDENTITY_KEY
-from vantra.store.groups import gather_results
+from vantra.store.groups import combine_stores, gather_results
 from vantra.store.interface import (
     MAX_REQUEST_BYTES,
     MAX_TRANSACTION_OPERATIONS,
@@ -155,7 +155,7 @@ async def load_backup(
         await _commit_fenced(control, fence, [put])
     await gather_results(migrate_keys(x, [y]) for x, y in zip(stores, fences, strict=True))
     try:
-        await start_new_epoch(control, unix_time)
+        await start_new_epoch(combine_stores(control, groups), unix_time)
     except ValueError as error:
         raise ClusterError(f"cannot start a new token epoch: {error}") from error
     for store, store_fence in reversed(list(zip(stores, fences, strict=True))):

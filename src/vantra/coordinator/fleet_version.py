@@ -2,9 +2,6 @@
 
 import functools
 
-from msgspec.structs import replace
-
-from vantra.fleet.sharing import share_equal_values
 from vantra.fleet.topology import Topology
 from vantra.store.fleet_records import FleetDelta, FleetHistory, FleetRecord, advance_history, build_record
 
@@ -14,7 +11,6 @@ class FleetVersion:
         """Without its `topology`, `record` must be a `FleetRecord`, and this is CPU-bound."""
         if topology is None:
             assert isinstance(record, FleetRecord)
-            record = replace(record, fleet=share_equal_values(record.fleet))
             topology = Topology(record.fleet, record.unit_changes, record.probe_changes)
         self.version = version
         self.record: FleetHistory = record

@@ -27,7 +27,7 @@ INTERVAL_SECONDS = 3600.0  # Event-loop time.
 class RetentionLimits(msgspec.Struct, frozen=True):
     audit_record_count: int = 100_000
     cleared_stop_count: int = 10_000
-    subject_count: int = 200_000
+    subject_count: int = 1_000_000
     unregistered_loop_count: int = 1000
 
 

@@ -4,7 +4,7 @@ import contextlib
 import json
 import os
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import TypeVar
 
 import msgspec
@@ -13,8 +13,10 @@ from vantra.documents.conversion import convert_document
 from vantra.documents.errors import DocumentError, DocumentSyntaxError, format_value
 from vantra.documents.yaml_document import Document, parse_yaml
 
-MAX_DOCUMENT_BYTES = 160 * 2**20
+MAX_DOCUMENT_BYTES = 512 * 2**20
+MAX_YAML_BYTES = 160 * 2**20  # Its parser needs several times the memory and the time of JSON's.
 EXCERPT_RADIUS = 40
+MIN_DIRECT_BYTES = 2**16
 
 _Record = TypeVar("_Record", bound=msgspec.Struct)
 
@@ -28,16 +30,27 @@ def load_document(
     max_bytes: int = MAX_DOCUMENT_BYTES,
 ) -> _Record:
     """Like `parse_document`, for a file. Each problem, also one of `validate`, starts with `path`."""
-    try:
-        with open(path, "rb") as file:
-            record = parse_document(file.read(max_bytes + 1), record_type, name, has_secrets, max_bytes)
+    with prefix_problems(path, name):
+        record = parse_document(read_document(path, max_bytes), record_type, name, has_secrets, max_bytes)
         if validate:
             validate(record)
+    return record
+
+
+def read_document(path: str | os.PathLike[str], max_bytes: int = MAX_DOCUMENT_BYTES) -> bytes:
+    """Return enough of the file for `parse_document` to refuse one that is too large."""
+    with open(path, "rb") as file:
+        return file.read(max_bytes + 1)
+
+
+@contextlib.contextmanager
+def prefix_problems(path: str | os.PathLike[str], name: str) -> Iterator[None]:
+    try:
+        yield
     except OSError as error:
         raise DocumentError(f"{path}: cannot read the {name}: {error.strerror}") from None
     except DocumentError as error:
         raise DocumentError(*(f"{path}: {problem}" for problem in error.problems)) from None
-    return record
 
 
 def parse_document(
@@ -53,6 +66,8 @@ def parse_document(
     """
     if len(data) > max_bytes:
         raise DocumentError(f"the {name} exceeds the size limit of {max_bytes // 2**20} MiB")
+    if len(data) >= MIN_DIRECT_BYTES and (record := _decode_canonical_json(data, record_type)):
+        return record
     try:
         text = data.decode("utf-8-sig")
         document = _parse_text(text)
@@ -74,6 +89,19 @@ def parse_document(
         raise DocumentError(f"invalid {error.format_name} at {position}: {error}") from None
 
 
+def _decode_canonical_json(data: bytes, record_type: type[_Record]) -> _Record | None:
+    """Decode a document that this program has written, in a fifth of the time and memory.
+
+    msgspec accepts duplicate keys, which only the comparison with its own encoding excludes.
+    """
+    with contextlib.suppress(msgspec.DecodeError, UnicodeError, RecursionError):
+        record = msgspec.json.decode(data, type=record_type)
+        encoded = msgspec.json.encode(record)
+        if data.startswith(encoded) and not data[len(encoded) :].strip():
+            return record
+    return None
+
+
 def _describe_position(text: str, index: int, has_secrets: bool) -> str:
     line_number, line_start = text.count("\n", 0, index) + 1, text.rfind("\n", 0, index) + 1
     position = f"line {line_number}, column {index - line_start + 1}"
@@ -85,14 +113,17 @@ def _describe_position(text: str, index: int, has_secrets: bool) -> str:
 
 def _parse_text(text: str) -> Document:
     if not text.lstrip().startswith("{"):
+        if len(text) > MAX_YAML_BYTES:
+            raise DocumentError(f"a YAML document may have {MAX_YAML_BYTES // 2**20} MiB; use JSON")
         return parse_yaml(text)
     try:
         return Document(json.loads(text, object_pairs_hook=_build_unique_mapping))
     except DocumentError:
         raise
     except json.JSONDecodeError as error:
-        with contextlib.suppress(DocumentSyntaxError):  # A YAML flow mapping starts with `{` too.
-            return parse_yaml(text)
+        if len(text) <= MAX_YAML_BYTES:
+            with contextlib.suppress(DocumentSyntaxError):  # A YAML flow mapping starts with `{` too.
+                return parse_yaml(text)
         raise DocumentSyntaxError("JSON", error.pos, error.msg) from None
     except (ValueError, RecursionError) as error:
         raise DocumentError(f"invalid JSON: {error}") from None

@@ -41,10 +41,11 @@ def list_approval_reasons(topology: Topology, patch: FleetPatch, owner: str) -> 
     new = topology.apply_patch(patch, sorts_loops=False)
     reasons = list(_check_shared_entries(topology, new, patch))
     loops = [loop for loop in patch.loops.values() if loop]
-    # A loop without a role on a resource still takes its lock, so the topology's indexes do not suffice.
+    # A loop without a role on a resource still takes its lock.
     members: dict[str, list[Loop]] = {lock: [] for loop in loops for lock in new.list_locks(loop.id)}
-    resources = {x for x in topology.resource_kinds if members.keys() & topology.list_resource_locks([x])}
-    for other in (x for x in topology.loops.values() if not resources.isdisjoint(x.resources)):
+    resources = {x for loop in loops for x in loop.resources}
+    resources.update(*[x for x in topology.settings.exclusion_groups if not resources.isdisjoint(x)])
+    for other in map(topology.loops.__getitem__, {x for y in resources for x in topology.list_members(y)}):
         for lock in members.keys() & topology.list_locks(other.id):
             members[lock].append(other)
     for loop in loops:

@@ -7,8 +7,9 @@ import msgspec
 from msgspec.structs import replace
 
 from vantra.documents.errors import DocumentError
-from vantra.documents.loading import MAX_DOCUMENT_BYTES, load_document, parse_document
+from vantra.documents.loading import MAX_DOCUMENT_BYTES, parse_document, prefix_problems, read_document
 from vantra.fleet.model import Fleet, Loop
+from vantra.fleet.sharing import ValueSharer
 from vantra.fleet.validation import validate_fleet
 
 MAX_FLEET_BYTES = MAX_DOCUMENT_BYTES
@@ -22,18 +23,24 @@ class _EncodedLoops(msgspec.Struct):
 
 
 def load_fleet(path: str | os.PathLike[str]) -> Fleet:
-    return load_document(path, Fleet, "fleet", validate_fleet)
+    with prefix_problems(path, "fleet"):
+        return parse_fleet(read_document(path))
 
 
 def parse_fleet(data: bytes) -> Fleet:
+    fleet = decode_fleet(data)
+    validate_fleet(fleet)
+    return fleet
+
+
+def decode_fleet(data: bytes, max_bytes: int = MAX_FLEET_BYTES) -> Fleet:
+    """Like `parse_fleet`, without the validation."""
     fleet = None
-    if MIN_BATCHED_BYTES <= len(data) <= MAX_FLEET_BYTES:
+    if MIN_BATCHED_BYTES <= len(data) <= max_bytes:
         # The whole document is then parsed again: it may be YAML, and its errors name their positions.
         with suppress(msgspec.DecodeError, DocumentError, UnicodeDecodeError, RecursionError):
             fleet = _parse_json_in_batches(data)
-    fleet = fleet or parse_document(data, Fleet, "fleet")
-    validate_fleet(fleet)
-    return fleet
+    return fleet or parse_document(data, Fleet, "fleet", max_bytes=max_bytes)
 
 
 def _parse_json_in_batches(data: bytes) -> Fleet | None:
@@ -42,7 +49,8 @@ def _parse_json_in_batches(data: bytes) -> Fleet | None:
     if fleet.loops:  # An earlier value equals the array.
         return None
     items, loops = msgspec.json.decode(array, type=list[msgspec.Raw]), list[Loop]()
+    sharer = ValueSharer()
     for start in range(0, len(items), LOOPS_PER_BATCH):
         batch = b'{"resources":[],"loops":[%b]}' % b",".join(items[start : start + LOOPS_PER_BATCH])
-        loops += parse_document(batch, Fleet, "fleet").loops
+        loops += map(sharer.share_loop, parse_document(batch, Fleet, "fleet").loops)
     return replace(fleet, loops=tuple(loops))

@@ -2,7 +2,7 @@
 
 import copy
 import itertools
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 
 import msgspec
 from msgspec.structs import replace
@@ -51,6 +51,34 @@ def _index_exclusion_groups(settings: Settings) -> dict[str, list[str]]:
     return groups
 
 
+def _list_roleless_resources(loop: Loop) -> Collection[str]:
+    """Return the loop's resources on which it neither sends nor receives."""
+    if loop.parameters:
+        return ()
+    return set(loop.resources).difference(*map(loop.get_channel_resources, loop.channels))
+
+
+def _list_replaced_ids(loop: Loop) -> Collection[str]:
+    return (loop.replaces,) if loop.replaces else ()
+
+
+def _update_sparse_index(
+    index: Mapping[str, list[str]],
+    old_loops: Mapping[str, Loop],
+    patch: FleetPatch,
+    list_keys: Callable[[Loop], Collection[str]],
+) -> Mapping[str, list[str]]:
+    """`index` has the ids of `old_loops` under each of their keys, and no empty entry."""
+    updates: dict[str, list[str]] = {}
+    for loop_id, loop in patch.loops.items():
+        for key in (key for x in (old_loops.get(loop_id), loop) if x for key in list_keys(x)):
+            if key not in updates:
+                updates[key] = [x for x in index.get(key, ()) if x not in patch.loops]
+        for key in list_keys(loop) if loop else ():
+            updates[key].append(loop_id)
+    return update_entries(index, {key: sorted(loop_ids) or None for key, loop_ids in updates.items()})
+
+
 class Topology:
     """An immutable view of one fleet version. Sequences of loop ids are sorted."""
 
@@ -77,16 +105,20 @@ class Topology:
         senders: dict[str, list[str]] = {resource.id: [] for resource in fleet.resources}
         receivers: dict[str, list[str]] = {resource.id: [] for resource in fleet.resources}
         replacing_ids: dict[str, list[str]] = {}
+        roleless_ids: dict[str, list[str]] = {}
         for loop in self.loops.values():
             for resource in loop.resources if loop.parameters else ():
                 senders[resource].append(loop.id)
             for resource in self.list_observed_resources(loop.id):
                 receivers[resource].append(loop.id)
+            for resource in _list_roleless_resources(loop):
+                roleless_ids.setdefault(resource, []).append(loop.id)
             if loop.replaces:
                 replacing_ids.setdefault(loop.replaces, []).append(loop.id)
         self.senders_by_resource: Mapping[str, list[str]] = senders
         self.receivers_by_resource: Mapping[str, list[str]] = receivers
         self.replacing_ids: Mapping[str, list[str]] = replacing_ids  # By the id in their `replaces`.
+        self._roleless_ids: Mapping[str, list[str]] = roleless_ids  # By resource.
         self._groups_by_resource = _index_exclusion_groups(fleet.settings)
 
     @property
@@ -126,20 +158,11 @@ class Topology:
             result.settings = patch.settings
             result._groups_by_resource = _index_exclusion_groups(patch.settings)
         result._index_members(self, patch)
-        result._index_replacements(self, patch)
+        result.replacing_ids = _update_sparse_index(self.replacing_ids, self.loops, patch, _list_replaced_ids)
+        result._roleless_ids = _update_sparse_index(
+            self._roleless_ids, self.loops, patch, _list_roleless_resources
+        )
         return result
-
-    def _index_replacements(self, old: "Topology", patch: FleetPatch) -> None:
-        updates: dict[str, list[str]] = {}
-        for loop_id, loop in patch.loops.items():
-            for replaced_id in (x.replaces for x in (old.loops.get(loop_id), loop) if x and x.replaces):
-                if replaced_id not in updates:
-                    old_ids = old.replacing_ids.get(replaced_id, ())
-                    updates[replaced_id] = [x for x in old_ids if x not in patch.loops]
-            if loop and loop.replaces:
-                updates[loop.replaces].append(loop_id)
-        sorted_ids = {x: sorted(loop_ids) or None for x, loop_ids in updates.items()}
-        self.replacing_ids = update_entries(old.replacing_ids, sorted_ids)
 
     def _index_members(self, old: "Topology", patch: FleetPatch) -> None:
         senders: dict[str, list[str]] = {resource: [] for resource in patch.resources}
@@ -233,6 +256,11 @@ class Topology:
         loop = self.loops[sender_id]
         resources = loop.resources if loop.parameters else ()
         return sorted({x for r in resources for x in self.receivers_by_resource[r]} - {sender_id})
+
+    def list_members(self, resource: str) -> list[str]:
+        """Return every loop that names `resource`, with or without a role on it."""
+        indexes = self.senders_by_resource, self.receivers_by_resource, self._roleless_ids
+        return sorted({loop_id for index in indexes for loop_id in index.get(resource, ())})
 
     def list_locks(self, loop_id: str) -> list[str]:
         """Return what a lease of the loop covers: its resources and their exclusion groups."""

@@ -11,10 +11,10 @@ from vantra.fleet.model import Channel, Fleet, Loop, Parameter, Resource, Settin
 from vantra.fleet.patch import FleetPatch, update_entries
 from vantra.fleet.topology import Topology
 
-MAX_LOOPS = 200_000
-MAX_RESOURCES = 100_000
+MAX_LOOPS = 600_000
+MAX_RESOURCES = 300_000
 MAX_RESOURCE_MEMBERS = 1_000
-MAX_PAIRS = 20_000_000  # Ordered pairs, counted once per shared resource.
+MAX_PAIRS = 60_000_000  # Ordered pairs, counted once per shared resource.
 # A lease compares and writes all of a loop's locks in one store transaction.
 MAX_LOCKS_PER_LOOP = 32
 # A receiver's verdicts and evidence are saved in one store transaction. A test is one channel
@@ -57,6 +57,15 @@ def validate_fleet(fleet: Fleet) -> None:
     """Raise `DocumentError` if `fleet` violates a rule or exceeds a limit."""
     raise_problems(_find_count_problems(len(fleet.loops), len(fleet.resources)))
     validate_values(fleet)
+    validate_sizes(fleet)
+
+
+def validate_sizes(fleet: Fleet) -> None:
+    """Like `validate_fleet`, for a fleet that passes `validate_values`."""
+    raise_problems(_find_count_problems(len(fleet.loops), len(fleet.resources)))
+    raise_problems(
+        f"settings.{_format_violation(*x)}" for x in _check_held_fraction(fleet.settings, len(fleet.loops))
+    )
     sizes = _FleetSizes()
     for loop in fleet.loops:
         sizes.add_loop(loop)
@@ -222,8 +231,10 @@ def _find_value_problems(fleet: Fleet, resource_ids: Set[str], loop_count: int) 
     for resource in fleet.resources:
         for violation in _check_resource(resource):
             yield f"resource {format_value(resource.id)}: " + _format_violation(*violation)
+    checked_ids: set[int] = set()
     for loop in fleet.loops:
-        for violation in _check_loop(loop, fleet.settings, resource_ids, group_counts):
+        for violation in _check_loop(loop, fleet.settings, resource_ids, group_counts, checked_ids):
+            checked_ids.clear()
             yield f"loop {format_value(loop.id)}: " + _format_violation(*violation)
 
 
@@ -243,12 +254,7 @@ def _check_settings(settings: Settings, resource_ids: Set[str], loop_count: int)
         yield "detection_probability", probability, f"must exceed false_alarm_rate ({rate:g})"
     if not 0 < probability < 1:
         yield "detection_probability", probability, "must be above 0 and below 1"
-    fraction = settings.max_held_fraction
-    if not 0 < fraction <= 1:
-        yield "max_held_fraction", fraction, "must be above 0 and at most 1"
-    elif fraction < 1 and fraction * loop_count < 2:
-        requirement = f"must allow 2 of the {loop_count} loops, a sender and a receiver, to hold together"
-        yield "max_held_fraction", fraction, requirement
+    yield from _check_held_fraction(settings, loop_count)
     yield from _check_hold_cap(settings.max_hold_seconds, settings.trial_seconds)
     for index, group in enumerate(settings.exclusion_groups):
         field = f"exclusion_groups[{index}]"
@@ -257,14 +263,24 @@ def _check_settings(settings: Settings, resource_ids: Set[str], loop_count: int)
         yield from _check_references(field, group, resource_ids, "the fleet's resources")
 
 
+def _check_held_fraction(settings: Settings, loop_count: int) -> _Violations:
+    fraction = settings.max_held_fraction
+    if not 0 < fraction <= 1:
+        yield "max_held_fraction", fraction, "must be above 0 and at most 1"
+    elif fraction < 1 and fraction * loop_count < 2:
+        requirement = f"must allow 2 of the {loop_count} loops, a sender and a receiver, to hold together"
+        yield "max_held_fraction", fraction, requirement
+
+
 def _check_resource(resource: Resource) -> _Violations:
     yield from _check_identifier(resource.id)
     yield from _check_labels(resource, "kind")
 
 
 def _check_loop(
-    loop: Loop, settings: Settings, resource_ids: Set[str], group_counts: Counter[str]
+    loop: Loop, settings: Settings, resource_ids: Set[str], group_counts: Counter[str], checked_ids: set[int]
 ) -> _Violations:
+    """`checked_ids` identify the valid parameters and channels so far, which loops may share."""
     yield from _check_identifier(loop.id)
     yield from _check_labels(loop, "kind", "owner")
     lock_count = sum(1 + group_counts.get(resource, 0) for resource in loop.resources)
@@ -285,14 +301,20 @@ def _check_loop(
         yield "channels", [], "must not be empty in a loop without parameters"
     yield from _check_references("resources", loop.resources, resource_ids, "the fleet's resources")
     yield from _check_loop_timing(loop, settings)
-    for name, parameter in loop.parameters.items():
+    is_checked = id(loop.parameters) in checked_ids
+    checked_ids.add(id(loop.parameters))
+    for name, parameter in () if is_checked else loop.parameters.items():
         yield from _check_name("a key of parameters", name)
         for field, value, requirement in _check_parameter(parameter):
             yield f"parameters[{format_value(name)}].{field}", value, requirement
     yield from _check_probes(loop)
     for channel_id in _find_duplicates([channel.id for channel in loop.channels]):
         yield f"channels[{format_value(channel_id)}].id", channel_id, "must be unique in the loop"
+    own_resources = set(loop.resources)
     for channel in loop.channels:
+        if id(channel) in checked_ids and own_resources.issuperset(channel.resources or ()):
+            continue
+        checked_ids.add(id(channel))
         for field, value, requirement in _check_channel(channel, loop):
             yield f"channels[{format_value(channel.id)}].{field}", value, requirement
 

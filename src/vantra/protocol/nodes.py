@@ -7,7 +7,7 @@ import msgspec
 
 class NodeState(StrEnum):
     SERVING = "serving"
-    DOWN = "down"  # It has no worker with a heartbeat.
+    DOWN = "down"  # It has no worker with a heartbeat, or its signing key is not the cluster's.
     DRAINING = "draining"
     DRAINED = "drained"  # It can stop without a void or a loss of evidence, or has stopped.
 

@@ -10,11 +10,12 @@ from typing import Annotated, Literal
 import msgspec
 
 from vantra.documents.errors import DocumentError, raise_problems
-from vantra.documents.loading import load_document
+from vantra.documents.loading import load_document, prefix_problems, read_document
+from vantra.fleet.loading import decode_fleet
 from vantra.fleet.model import Fleet, Loop
-from vantra.fleet.validation import validate_fleet, validate_values
+from vantra.fleet.validation import validate_sizes, validate_values
 
-MAX_PLANT_BYTES = 2**30
+MAX_PLANT_BYTES = 2 * 2**30
 _MAX_MAGNITUDE = 1e100  # Squares and sums of such values stay finite.
 Finite = Annotated[float, msgspec.Meta(ge=-_MAX_MAGNITUDE, le=_MAX_MAGNITUDE)]
 NonNegative = Annotated[float, msgspec.Meta(ge=0, le=_MAX_MAGNITUDE)]
@@ -167,9 +168,9 @@ class Scenario:
 def load_scenario(directory: Path) -> Scenario:
     """Return the validated scenario in `directory`, or raise `ScenarioError`."""
     try:
-        fleet = load_document(
-            directory / "fleet.json", Fleet, "fleet", validate_values, max_bytes=MAX_PLANT_BYTES
-        )
+        with prefix_problems(path := directory / "fleet.json", "fleet"):
+            fleet = decode_fleet(read_document(path, MAX_PLANT_BYTES), MAX_PLANT_BYTES)
+            validate_values(fleet)
         plant = load_document(
             directory / "plant.json",
             PlantModel,
@@ -182,9 +183,7 @@ def load_scenario(directory: Path) -> Scenario:
     paths = {model.trace for models in plant.channels.values() for model in models.values() if model.trace}
     scenario = Scenario(fleet, plant, {path: load_trace(directory / path) for path in sorted(paths)})
     try:
-        validate_fleet(
-            scenario.build_initial_fleet()
-        )  # The size limits count only loops that exist together.
+        validate_sizes(scenario.build_initial_fleet())  # The limits count only loops that exist together.
     except DocumentError as error:
         raise ScenarioError(*(f"{directory / 'fleet.json'}: {x}" for x in error.problems)) from None
     return scenario

@@ -7,11 +7,12 @@ import msgspec
 from msgspec.structs import replace
 
 from vantra.fleet.model import Fleet, Loop, Resource, Settings
+from vantra.fleet.sharing import ValueSharer
 from vantra.store.chunks import compress_value
 from vantra.store.codec import Codec, StoredFormatError
 from vantra.store.fleet_records import FleetHistory, FleetRecord, build_record
 
-LOOPS_PER_BATCH = 1024
+LOOPS_PER_BATCH = 512
 COMPRESSED_BYTES_PER_BATCH = 1024**2
 
 FLEET_CODEC = Codec(FleetRecord)
@@ -32,16 +33,19 @@ class _SplitRecord(FleetHistory, frozen=True):
 
 
 async def decode_snapshot(data: bytes) -> FleetRecord:
-    """Decode like `FLEET_CODEC`."""
+    """Decode like `FLEET_CODEC`, with equal values shared."""
     record, decoder, loops = Codec(_SplitRecord).decode(data), msgspec.msgpack.Decoder(Loop), list[Loop]()
+    sharer = ValueSharer()
+    resources = tuple(map(sharer.share_resource, record.fleet.resources))
     for start in range(0, len(record.fleet.loops), LOOPS_PER_BATCH):
         if start:
             await asyncio.sleep(0)
         try:
-            loops += map(decoder.decode, record.fleet.loops[start : start + LOOPS_PER_BATCH])
+            batch = map(decoder.decode, record.fleet.loops[start : start + LOOPS_PER_BATCH])
+            loops += map(sharer.share_loop, batch)
         except (msgspec.DecodeError, ValueError) as error:
             raise StoredFormatError(f"a stored loop is corrupt: {error}") from error
-    return build_record(Fleet(record.fleet.resources, tuple(loops), record.fleet.settings), record)
+    return build_record(Fleet(resources, tuple(loops), record.fleet.settings), record)
 
 
 async def compress_snapshot(record: FleetRecord) -> bytes:

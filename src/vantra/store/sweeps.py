@@ -140,6 +140,10 @@ _NEW_LOOP_CODEC = Codec(NewLoopCursor)
 _ABSENCE_CODEC = Codec(Absence)
 
 
+def _get_claim_key(shard_id: int) -> str:
+    return f"{_CLAIM_PREFIX}{shard_id:07d}"
+
+
 class SweepRepository:
     """Each write returns its revision, or None if a compare is false."""
 
@@ -188,8 +192,12 @@ class SweepRepository:
         return await self._store.commit([guard], [Delete(key) for key in keys])
 
     async def claim_shard(self, shard_id: int, compares: Sequence[Compare]) -> int | None:
-        key = f"{_CLAIM_PREFIX}{shard_id}"
+        key = _get_claim_key(shard_id)
         return await self._store.commit([*compares, Compare(key, 0)], [Put(key, b"")])
+
+    async def list_later_claims(self, shard_id: int) -> set[int]:
+        page = await self._store.get_range(_CLAIM_PREFIX, start_after=_get_claim_key(shard_id))
+        return {int(entry.key.removeprefix(_CLAIM_PREFIX)) for entry in page.entries}
 
     async def load_limits(self) -> dict[str, LoopLimit]:
         """Corrupt limits admit no loop."""

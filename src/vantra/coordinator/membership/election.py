@@ -59,6 +59,11 @@ class Heartbeat(msgspec.Struct, frozen=True, array_like=True):
     node_name: str = ""
     session_count: int = 0
     is_draining: bool = False
+    is_refusing: bool = False  # It answers no request, because its signing key is not the cluster's.
+
+    @property
+    def is_server(self) -> bool:
+        return self.role is not CoordinatorRole.PLANNER and not self.is_refusing
 
 
 TIME_CODEC = Codec(TimeRecord)
@@ -94,7 +99,8 @@ class Election(Observable[[]]):
         self.record: TimeRecord | None = None
         self.leadership: Leadership | None = None
         self.quorum = quorum
-        self.get_load: Callable[[], tuple[int, bool]] = lambda: (0, False)  # The last fields of a heartbeat.
+        self.get_load: Callable[[], tuple[int, bool]] = lambda: (0, False)  # Two fields of a heartbeat.
+        self.is_refusing: Callable[[], bool] = lambda: False
         self._store = store
         self._clock = clock
         self._rng = rng
@@ -146,6 +152,7 @@ class Election(Observable[[]]):
             self._role,
             self._wall_clock_vote.node_name,
             *self.get_load(),
+            self.is_refusing(),
         )
         return Put(NODE_PREFIX + self.node, HEARTBEAT_CODEC.encode(heartbeat))
 
@@ -254,10 +261,7 @@ class Election(Observable[[]]):
         if self.leadership and self.record:
             record = msgspec.structs.replace(
                 self._clock.build_next_record(self.record, self._receipts, self._state.revision),
-                server_count=sum(
-                    x.role is not CoordinatorRole.PLANNER and not x.is_draining
-                    for x in self._heartbeats.values()
-                ),
+                server_count=sum(x.is_server and not x.is_draining for x in self._heartbeats.values()),
             )
             await self._commit(
                 [self.leadership.fence], [*operations, Put(TIME_KEY, TIME_CODEC.encode(record))]

@@ -9,6 +9,8 @@ import math
 import sys
 import zlib
 
+import msgspec
+
 from vantra.coordinator.membership.election import PRESENCE_PREFIX, Election
 from vantra.coordinator.membership.presence_records import (
     LOG_CODEC,
@@ -37,6 +39,11 @@ def _decode_shard(data: bytes) -> Shard:
     return {sys.intern(loop_id): entry for loop_id, entry in LOG_CODEC.decode(data).items()}
 
 
+class _Session(msgspec.Struct, frozen=True, gc=False):
+    node: str
+    entry: LoopPresence
+
+
 class Presence(Observable[[str]]):
     """Listeners get the id of each loop whose presence changed."""
 
@@ -45,7 +52,8 @@ class Presence(Observable[[str]]):
         self.duplicated_loops: set[str] = set()  # Those for which several processes are connected.
         self._election = election
         self._mirror = Mirror(store, PRESENCE_PREFIX, _decode_shard, self._apply_shard)
-        self._entries: dict[str, dict[str, LoopPresence]] = {}  # By loop id, then by node.
+        # By loop id. A dictionary by node would take twice the memory, in every process of every node.
+        self._sessions: dict[str, tuple[_Session, ...]] = {}
         # By loop id: the guardrail state of its last session that has ended, until another one has reported.
         self._ended_entries: dict[str, LoopPresence] = {}
         # By node and loop id: the name of the last log key that has the loop.
@@ -56,58 +64,58 @@ class Presence(Observable[[str]]):
 
     @property
     def online_count(self) -> int:
-        return len(self._entries)
+        return len(self._sessions)
 
     def is_online(self, loop_id: str) -> bool:
-        return loop_id in self._entries
+        return loop_id in self._sessions
 
     def is_local(self, loop_id: str) -> bool:
         """Return whether the loop is connected to this node, and to no other."""
-        return self._entries.get(loop_id, {}).keys() == {self._election.node}
+        return [x.node for x in self._sessions.get(loop_id, ())] == [self._election.node]
 
     def reports_trials(self, loop_id: str) -> bool:
         """Return whether the loop is online, and both its agent and its node support trial logs."""
-        return any(entry.reports_trials for entry in self._entries.get(loop_id, {}).values())
+        return any(entry.reports_trials for entry in self._list_entries(loop_id))
 
     def supports_diagnosis(self, loop_id: str) -> bool:
-        return any(entry.supports_diagnosis for entry in self._entries.get(loop_id, {}).values())
+        return any(entry.supports_diagnosis for entry in self._list_entries(loop_id))
 
     def can_align(self, loop_id: str) -> bool:
-        entries = self._entries.get(loop_id, {}).values()
+        entries = self._list_entries(loop_id)
         return bool(entries) and all(entry.can_align for entry in entries)
 
     def list_process_ids(self, loop_id: str) -> frozenset[int]:
-        return frozenset(x for entry in self._entries.get(loop_id, {}).values() for x in entry.process_ids)
+        return frozenset(x for entry in self._list_entries(loop_id) for x in entry.process_ids)
 
     def get_available_at(self, loop_id: str) -> float:
-        return max((entry.available_at for entry in self._entries.get(loop_id, {}).values()), default=0.0)
+        return max((entry.available_at for entry in self._list_entries(loop_id)), default=0.0)
 
     def get_max_hold_seconds(self, loop_id: str) -> float:
-        entries = self._entries.get(loop_id, {}).values()
+        entries = self._list_entries(loop_id)
         return min((entry.max_hold_seconds or math.inf for entry in entries), default=math.inf)
 
     def get_veto(self, loop_id: str) -> bool | None:
-        vetoes = (entry.has_veto for entry in self._entries.get(loop_id, {}).values())
+        vetoes = (entry.has_veto for entry in self._list_entries(loop_id))
         return max((veto for veto in vetoes if veto is not None), default=None)
 
     def list_unseen_spans(self, loop_id: str) -> list[tuple[float, float]]:
-        return [entry.unseen_span for entry in self._entries.get(loop_id, {}).values() if entry.unseen_span]
+        return [entry.unseen_span for entry in self._list_entries(loop_id) if entry.unseen_span]
 
     def list_alarms(self, loop_id: str) -> list[GuardrailAlarm]:
         """Return the loop's alarms. Silence on one node is none if the agent has moved to another."""
-        entries = self._entries.get(loop_id, {}).values()
+        entries = self._list_entries(loop_id)
         is_silent = all(any(alarm.is_silence for alarm in entry.alarms) for entry in entries)
         return [alarm for entry in entries for alarm in entry.alarms if is_silent or not alarm.is_silence]
 
     def is_report_awaited(self, loop_id: str) -> bool:
-        return any(entry.unreported_since is not None for entry in self._entries.get(loop_id, {}).values())
+        return any(entry.unreported_since is not None for entry in self._list_entries(loop_id))
 
     def list_recent_entries(self, loop_id: str) -> list[LoopPresence]:
         """Return the loop's entries on all nodes, and that of its previous session."""
-        return [*self._entries.get(loop_id, {}).values(), self._ended_entries.get(loop_id, LoopPresence())]
+        return [*self._list_entries(loop_id), self._ended_entries.get(loop_id, LoopPresence())]
 
     def get_local_presence(self, loop_id: str) -> LoopPresence:
-        return self._entries.get(loop_id, {}).get(self._election.node, LoopPresence())
+        return self._find_entry(loop_id, self._election.node) or LoopPresence()
 
     def set_local_presence(
         self, loop_id: str, entry: LoopPresence | None, *, has_guardrail: bool = True
@@ -173,23 +181,36 @@ class Presence(Observable[[str]]):
             del self._log_names[node]
 
     def _update_entry(self, loop_id: str, node: str, entry: LoopPresence | None) -> None:
-        entries = self._entries.get(loop_id, {})
-        if entries.get(node) != entry:
+        if self._find_entry(loop_id, node) != entry:
             self._set_entry(loop_id, node, entry)
-        elif entry:
-            entries[node] = entry  # The equal object of the mirror replaces that of a deleted key.
+        elif entry:  # The equal object of the mirror replaces that of a deleted key.
+            self._store_entry(loop_id, node, entry)
+
+    def _list_entries(self, loop_id: str) -> list[LoopPresence]:
+        return [session.entry for session in self._sessions.get(loop_id, ())]
+
+    def _find_entry(self, loop_id: str, node: str) -> LoopPresence | None:
+        for session in self._sessions.get(loop_id, ()):
+            if session.node == node:
+                return session.entry
+        return None
+
+    def _store_entry(self, loop_id: str, node: str, entry: LoopPresence | None) -> None:
+        entries: dict[str, LoopPresence | None] = {x.node: x.entry for x in self._sessions.get(loop_id, ())}
+        entries[node] = entry
+        if sessions := tuple([_Session(name, value) for name, value in entries.items() if value]):
+            self._sessions[loop_id] = sessions
+        else:
+            self._sessions.pop(loop_id, None)
 
     def _set_entry(self, loop_id: str, node: str, entry: LoopPresence | None) -> None:
-        entries = self._entries.setdefault(loop_id, {})
         if entry is None:
-            if (ended := entries.pop(node, None)) and (ended.alarms or ended.unreported_since is not None):
+            ended = self._find_entry(loop_id, node)
+            if ended and (ended.alarms or ended.unreported_since is not None):
                 self._ended_entries[loop_id] = ended
-        else:
-            entries[node] = entry
-            if entry.unreported_since is None:
-                self._ended_entries.pop(loop_id, None)
-        if not entries:
-            del self._entries[loop_id]
+        elif entry.unreported_since is None:
+            self._ended_entries.pop(loop_id, None)
+        self._store_entry(loop_id, node, entry)
         if len(self.list_process_ids(loop_id)) > 1:
             self.duplicated_loops.add(loop_id)
         else:

@@ -3,7 +3,7 @@
 from collections import Counter
 
 from vantra.coordinator.audit import AuditLog
-from vantra.coordinator.membership.election import HEARTBEAT_CODEC, NODE_PREFIX, CoordinatorRole
+from vantra.coordinator.membership.election import HEARTBEAT_CODEC, NODE_PREFIX
 from vantra.coordinator.membership.node_registry import DRAIN_CODEC, DRAIN_PREFIX, Drain, NodeRegistry
 from vantra.coordinator.replication.peers import Peers
 from vantra.documents.errors import format_value
@@ -28,8 +28,8 @@ class NodeDrains:
         partition_counts = Counter(x for names in self._registry.placement.nodes.values() for x in names)
         views = []
         for name in sorted({*self._peers.node_names, *drains}, key=lambda x: (len(x), x)):
-            workers = [x for x in heartbeats.values() if x.node_name == name]
-            worker_count = sum(x.role is not CoordinatorRole.PLANNER for x in workers)
+            workers = [x for x in heartbeats.values() if x.node_name == name and not x.is_refusing]
+            worker_count = sum(x.is_server for x in workers)
             agent_count = sum(x.session_count for x in workers)
             if (drain := drains.get(name)) is None:
                 state = NodeState.SERVING if worker_count else NodeState.DOWN

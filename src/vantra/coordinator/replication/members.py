@@ -4,7 +4,7 @@ import asyncio
 import logging
 from contextlib import suppress
 
-from vantra.coordinator.membership.election import CoordinatorRole, Election, Leadership
+from vantra.coordinator.membership.election import Election, Leadership
 from vantra.coordinator.replication.peers import Peers
 from vantra.coordinator.timing import CoordinatorTiming
 from vantra.store.codec import Codec
@@ -40,7 +40,7 @@ class Members:
 
     async def _publish_changes(self, fence: Compare) -> None:
         heartbeats = self._election.heartbeats.values()
-        names = sorted({x.node_name for x in heartbeats if x.role is not CoordinatorRole.PLANNER})
+        names = sorted({x.node_name for x in heartbeats if x.is_server})
         if names != self._names.values.get(""):
             await self._store.commit([fence], [Put(MEMBERS_KEY, _NAMES_CODEC.encode(names))])
 

@@ -308,7 +308,7 @@ class Connections:
         lead_seconds = max(0.0, index.plan.start - clock.get_time()) / clock.speed
         return min(DELIVERY_LEAD_FRACTION * lead_seconds, MAX_DELIVERY_SECONDS)
 
-    def _move_session(self, session: Session) -> None:
+    def _move_session(self, session: Session, is_local: bool) -> None:
         """The loop stays present meanwhile, or the planner could leave it out of the next round."""
         loop_id, connection = session.hello.loop, self._connections[session]
 
@@ -318,6 +318,8 @@ class Connections:
 
         self._moving_loops.add(loop_id)
         asyncio.get_running_loop().call_later(RECONNECT_SECONDS, finish_move)
-        route = self._services.router.build_route(session.loop, session.hello) if session.loop else ()
+        router = self._services.router
+        build_route = router.build_local_route if is_local else router.build_route
+        route = build_route(session.loop, session.hello) if session.loop else ()
         connection.send_message(Rebalance(route))
         connection.disconnect()

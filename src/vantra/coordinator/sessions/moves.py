@@ -3,8 +3,10 @@
 import asyncio
 import math
 from collections.abc import Callable, Collection
+from contextlib import suppress
 
 from vantra.coordinator.sessions.session import Session, SessionServices
+from vantra.store.interface import StoreError
 
 # Agents stay where they are after a failover. So a worker above the first multiple of the mean moves
 # sessions away until it is below the second.
@@ -18,6 +20,7 @@ RECONNECT_SECONDS = 3.0
 MIN_SESSION_HEARTBEATS = 30
 # A search takes about 20 µs for each session, so this bounds it to 2% of the worker's time.
 SEARCH_SECONDS_PER_SESSION = 0.001
+SESSIONS_PER_TURN = 256
 
 
 class SessionMover:
@@ -26,9 +29,12 @@ class SessionMover:
         services: SessionServices,
         sessions: Collection[Session],
         unknown_sessions: Collection[Session],
-        move_session: Callable[[Session], None],
+        move_session: Callable[[Session, bool], None],
     ) -> None:
-        """`sessions` are the worker's, the oldest first. `unknown_sessions` are those without a loop."""
+        """`sessions` are the worker's, the oldest first. `unknown_sessions` are those without a loop.
+
+        The second argument of `move_session` says whether the agent should return to this node.
+        """
         self._services = services
         self._sessions = sessions
         self._unknown_sessions = unknown_sessions
@@ -45,24 +51,45 @@ class SessionMover:
             self._start_routing()
 
     async def rebalance_sessions(self) -> None:
-        """Move the excess sessions that have no route. The newest go first: they came from a failed node."""
-        mean = self._compute_mean_load()
-        if self._is_rebalancing or self._count_sessions() <= max(
-            MAX_LOAD_RATIO * mean, mean + MIN_EXCESS_SESSIONS
-        ):
+        """Move excess sessions without a route to any node, and routed ones to this node's other workers."""
+        if self._is_rebalancing or self._count_sessions() <= MIN_EXCESS_SESSIONS:
             return
         self._is_rebalancing = True
         try:
-            while (excess_count := self._count_sessions() - TARGET_LOAD_RATIO * mean) >= 1:
-                sessions = [x for x in self._sessions if x not in self._unknown_sessions and not x.is_routed]
-                for session in sessions[::-1][: int(excess_count)]:
-                    await self._move_if_resting(session)
-                if not (sessions and self._services.plans.feed.rounds):
-                    return
-                await asyncio.sleep(MOVE_SEARCH_SECONDS)
-                mean = max(mean, self._compute_mean_load())  # Agents that are slow to return lower it.
+            await self._move_excess_sessions(is_local=False)
+            if self._services.router.has_routes:
+                with suppress(StoreError):
+                    await self._move_excess_sessions(is_local=True)
         finally:
             self._is_rebalancing = False
+
+    async def _move_excess_sessions(self, is_local: bool) -> None:
+        """The newest go first: they came from a failed node or worker."""
+        mean = await self._load_mean_load(is_local)
+        if self._count_sessions() <= max(MAX_LOAD_RATIO * mean, mean + MIN_EXCESS_SESSIONS):
+            return
+        while (excess_count := self._count_sessions() - TARGET_LOAD_RATIO * mean) >= 1:
+            sessions = await self._list_newest_sessions(int(excess_count), is_local)
+            for session in sessions:
+                await self._move_if_resting(session, is_local)
+            if not (sessions and self._services.plans.feed.rounds):
+                return
+            await asyncio.sleep(
+                max(MOVE_SEARCH_SECONDS, is_local * SEARCH_SECONDS_PER_SESSION * len(sessions))
+            )
+            mean = max(mean, await self._load_mean_load(is_local))  # Agents that are slow to return lower it.
+
+    async def _list_newest_sessions(self, max_count: int, is_routed: bool) -> list[Session]:
+        sessions: list[Session] = []
+        for count, session in enumerate(list(self._sessions)[::-1], start=1):
+            is_leaving = session in self._misrouted_sessions and is_routed
+            if not (is_leaving or session in self._unknown_sessions) and session.is_routed == is_routed:
+                sessions.append(session)
+            if len(sessions) == max_count:
+                break
+            if count % SESSIONS_PER_TURN == 0:
+                await asyncio.sleep(0)
+        return sessions
 
     def _review_sessions(self) -> None:
         if self._services.router.has_routes:
@@ -103,9 +130,9 @@ class SessionMover:
         seconds = MIN_SESSION_HEARTBEATS * self._services.timing.heartbeat_seconds
         return asyncio.get_running_loop().time() - session.started_at >= seconds
 
-    async def _move_if_resting(self, session: Session) -> None:
+    async def _move_if_resting(self, session: Session, is_local: bool = False) -> None:
         if session in self._sessions and session.is_resting(RECONNECT_SECONDS):
-            self._move_session(session)
+            self._move_session(session, is_local)
             await asyncio.sleep(MOVE_INTERVAL_SECONDS)
         else:
             await asyncio.sleep(0)
@@ -113,7 +140,10 @@ class SessionMover:
     def _count_sessions(self) -> int:
         return len(self._sessions) - len(self._unknown_sessions)
 
-    def _compute_mean_load(self) -> float:
+    async def _load_mean_load(self, is_local: bool) -> float:
+        """Of this node's workers if `is_local`, or else of all."""
+        if is_local:
+            return await self._services.router.load_mean_worker_load()
         record = self._services.election.record
         return (
             self._services.presence.online_count / record.server_count

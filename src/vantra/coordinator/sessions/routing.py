@@ -1,8 +1,12 @@
 """Decides which nodes should serve an agent. Any worker can serve any agent, so no promise depends on it."""
 
 import asyncio
+import math
+import statistics
 from collections.abc import Iterable, Mapping
+from urllib.parse import quote
 
+from vantra.coordinator.membership.election import HEARTBEAT_CODEC, NODE_PREFIX
 from vantra.coordinator.membership.node_registry import NodeRegistry, Placement
 from vantra.coordinator.replication.peers import Peers
 from vantra.coordinator.tasks import Observable, retry_store_errors
@@ -12,6 +16,7 @@ from vantra.planning.sweeps.partitions import find_partition_number
 from vantra.planning.sweeps.placement import rank_nodes
 from vantra.protocol.messages import Hello, compute_endpoint_id
 from vantra.store.interface import Store
+from vantra.store.mirror import load_readable
 from vantra.store.partitions import load_partitions
 
 
@@ -75,6 +80,19 @@ class AgentRouter(Observable[[]]):
 
     def is_misrouted(self, loop: Loop, hello: Hello) -> bool:
         return self.list_nodes(loop, hello)[:1] not in ([], [self._peers.node_name])
+
+    def build_local_route(self, loop: Loop, hello: Hello) -> tuple[int, ...]:
+        """Return a route that leads back to this node, where the kernel chooses a worker anew."""
+        return (self._endpoint_ids[self._peers.node_name], *self.build_route(loop, hello))
+
+    async def load_mean_worker_load(self) -> float:
+        """Return the mean session count of this node's serving workers."""
+        name = self._peers.node_name
+        heartbeats = await load_readable(
+            self._store, NODE_PREFIX + quote(name, safe=""), HEARTBEAT_CODEC.decode
+        )
+        counts = [x.session_count for x in heartbeats.values() if x.node_name == name and x.is_server]
+        return statistics.fmean(counts or [math.inf])
 
     async def run(self) -> None:
         while True:

@@ -62,10 +62,16 @@ class ReceiverUpdater:
     run_blocking: RunBlocking = run_inline
 
     async def open_unclaimed_shards(self, topology: Topology, sweep: Sweep) -> None:
-        loop_ids = list(topology.loops)
+        """A failed claim reads the later ones, or each process of a cluster would try every shard."""
+        loop_ids, repository = list(topology.loops), SweepRepository(self.receivers.store)
+        claimed_starts: set[int] = set()
         for start in range(0, len(loop_ids), SHARD_SIZE):
-            if await SweepRepository(self.receivers.store).claim_shard(start, self.compares):
+            if start in claimed_starts:
+                continue
+            if await repository.claim_shard(start, self.compares):
                 await self.open_receivers(topology, loop_ids[start : start + SHARD_SIZE], sweep)
+            else:
+                claimed_starts = await repository.list_later_claims(start)
 
     async def open_receivers(self, topology: Topology, receiver_ids: Sequence[str], sweep: Sweep) -> None:
         def open_receiver(receiver: str, state: ReceiverState | None) -> ReceiverState | None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+import math
 from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import asynccontextmanager, suppress
 from pathlib import Path
@@ -30,6 +31,7 @@ from vantra.simulation.scenario import Scenario
 
 # Real seconds.
 POLL_SECONDS = 0.5
+POLL_DELAY_FACTOR = 10  # Of a request's duration, because listing a large fleet occupies a worker.
 CONNECTION_TIMEOUT_SECONDS = 300.0
 RESTORE_TIMEOUT_SECONDS = 10.0
 
@@ -114,14 +116,20 @@ class LiveSweep:
     async def wait_for_agents(self) -> None:
         """Wait until every loop of the cluster's fleet is connected, except the scenario's offline loops."""
         expected_ids = await self._plants.list_unavailable_loops("offline")
-        deadline = asyncio.get_running_loop().time() + CONNECTION_TIMEOUT_SECONDS
-        while offline_ids := sorted(set(await self._client.get("/v1/loops/offline")) - set(expected_ids)):
-            if asyncio.get_running_loop().time() > deadline:
+        get_time, min_offline_count, deadline = asyncio.get_running_loop().time, math.inf, math.inf
+        while True:
+            requested_at = get_time()
+            reply = await retry_request(lambda: self._client.get("/v1/loops/offline"))
+            if not (offline_ids := set(reply).difference(expected_ids)):
+                return
+            if len(offline_ids) < min_offline_count:  # A large fleet takes longer, but makes progress.
+                min_offline_count, deadline = len(offline_ids), get_time() + CONNECTION_TIMEOUT_SECONDS
+            if get_time() > deadline:
                 raise LoadError(
-                    f"{len(offline_ids)} loops, such as {offline_ids[0]!r}, "
+                    f"{len(offline_ids)} loops, such as {min(offline_ids)!r}, "
                     f"did not connect within {CONNECTION_TIMEOUT_SECONDS:g} s"
                 )
-            await asyncio.sleep(POLL_SECONDS)
+            await asyncio.sleep(POLL_SECONDS + POLL_DELAY_FACTOR * (get_time() - requested_at))
 
     async def start_sweep(self) -> None:
         """Refuse a fleet with other loops than the simulated ones, since a sweep would move them."""
