@@ -9,7 +9,7 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from vantra.detection.channel import VISIBLE_SCORE, ChannelState
+from vantra.detection.channel import CERTAIN_SCORE, VISIBLE_SCORE, ChannelState
 from vantra.detection.evidence import Neighbor
 from vantra.detection.ledger import Ledger, Suspect
 from vantra.detection.model.step_tests import (
@@ -24,6 +24,7 @@ MAX_PULSE_COUNT = 4  # Step tests of one probe. Two suffice if they agree.
 MAX_ATTEMPT_COUNT = 7  # Other pushes can leave one without its neutral time.
 MAX_STEP_EXPERIMENT_COUNT = 24  # Of a pair. Its sender's limits may never allow a step test.
 MIN_SUPPORTING_SCORE = 1.0  # Of a step test that has the sign of a listed effect.
+MIN_REPLACING_SCORE = 2.0  # Of one that replaces an estimate from the raw readings.
 MAX_OWN_LAG_FRACTION = 0.25  # Of a step test's pulse, for its shape alone to show a ramp.
 MAX_RELATIVE_ERROR = 0.1  # Of a precise step test.
 MAX_RELATIVE_DIFFERENCE = 0.15  # Between such a test and an estimate that it confirms.
@@ -102,11 +103,16 @@ def _is_integrating(channel: ChannelState, is_unsettled: bool, step: StepSize | 
     return bool(channel.is_level or is_ramp or (is_unsettled and not (step and step.has_settled)))
 
 
-def _adopt_step(channel: ChannelState, effect: Effect, step: StepSize, is_integrating: bool) -> Effect | None:
+def _adopt_step(
+    channel: ChannelState, effect: Effect, step: StepSize, is_integrating: bool, is_latch: bool = False
+) -> Effect | None:
     """Return `effect` with the size of `step`, if that shows one. The size of an unlisted `effect` is 0."""
     # A latch responds in only some pulses, so a listed effect needs less support than a new one.
     min_score = MIN_SUPPORTING_SCORE if effect.effect * step.effect > 0 else VISIBLE_SCORE
-    if abs(step.effect) <= max(min_score * step.error, channel.min_effect):
+    min_size = min_score * step.error
+    if is_latch:  # One pulse that has moved it shows the effect, however many others have not.
+        min_size = min(min_size, CERTAIN_SCORE * step.neutral_error / math.sqrt(step.pulse_count))
+    if abs(step.effect) <= max(min_size, channel.min_effect):
         return None
     size, error, seconds = step.effect, step.error, step.seconds
     if is_integrating and step.rate and step.is_significant:  # A delay lowers the mean rate of a whole pulse.
@@ -125,6 +131,9 @@ def _review_effect(
     responses, probe = channel.model.neighbors[sender].raw_responses, effect.probe_index
     is_unsettled = probe not in responses and channel.is_unsettled(sender, probe)
     is_integrating = _is_integrating(channel, is_unsettled, step)
+    # Without a shape, an estimate depends on the pulses that happened to precede it.
+    if step and probe in responses and abs(step.effect) > MIN_REPLACING_SCORE * step.error:
+        return _adopt_step(channel, effect, step, is_integrating)
     is_paired = effect.effect and probe in responses and responses[probe].is_paired
     if is_paired and step and not (step.is_significant or is_integrating):
         # The trains have shown a latch's whole swing. A push causes that or nothing, depending on its state.
@@ -141,7 +150,8 @@ def _review_effect(
         )
         has_no_steady_state = is_integrating or is_unsettled or seconds < compute_step_seconds(channel)
         if difference > tolerance or not expected or (is_precise and has_no_steady_state):
-            return _adopt_step(channel, effect, step, is_integrating)
+            is_latch = any(x.is_paired and x.effect * step.effect < 0 for x in responses.values())
+            return _adopt_step(channel, effect, step, is_integrating, is_latch)
         if expected * step.effect < 0 and responses and probe not in responses:
             return None  # Only the model shows it, which the sender's other probe has refuted.
         # Two errors reach the part of the difference that the step test's own error does not explain.
@@ -151,6 +161,16 @@ def _review_effect(
         effect = replace(effect, effect=expected, effect_error=error, longest_push_seconds=seconds)
         return _convert_to_rate(channel, effect, seconds) if is_integrating else effect
     return replace(effect, effect_error=max(effect.effect_error, min_error)) if effect.effect else None
+
+
+def _is_release(channel: ChannelState, step: StepSize | None, others: Sequence[StepSize | None]) -> bool:
+    """Return whether a probe only ends the response to another one, which also ends by itself.
+
+    Each step test of that other probe then has the full response, and none of this one has any.
+    """
+    if not step or abs(step.effect) > max(VISIBLE_SCORE * step.error, channel.min_effect):
+        return False
+    return any(x and max(x.error, step.error) < MAX_RELATIVE_ERROR / 2 * abs(x.effect) for x in others)
 
 
 def are_effects_different(old: Sequence[Effect], new: Sequence[Effect]) -> bool:
@@ -173,9 +193,11 @@ def review_effects(
     if not (channel.is_misdescribed(sender) or channel.model.neighbors.get(sender, Neighbor()).shapes):
         return effects
     effects, model = list(effects), channel.model
-    for row in _list_reviewed_rows(channel, sender):
-        probe = int(channel.tests["probe"][row])
-        key, step = (model.id, probe, "mean"), measure_step(channel, (sender, probe))
+    probes = channel.tests["probe"][_list_reviewed_rows(channel, sender)].tolist()
+    steps = {probe: measure_step(channel, (sender, probe)) for probe in probes}
+    paired = [x for x, y in model.neighbors[sender].raw_responses.items() if y.is_paired]
+    for probe, step in steps.items():
+        key = model.id, probe, "mean"
         index = next((i for i, x in enumerate(effects) if (x.channel, x.probe_index, x.moment) == key), None)
         if index is None:
             empty = Effect(
@@ -184,6 +206,12 @@ def review_effects(
             effects += filter(None, [_review_effect(channel, sender, empty, step)])
         elif effects[index].horizon_seconds and not model.counter.is_counter:
             continue  # An earlier review has converted it, and its test has no newer estimate.
+        elif (
+            index
+            and probe in paired
+            and _is_release(channel, step, [x for y, x in steps.items() if y != probe])
+        ):
+            del effects[index]
         elif reviewed := _review_effect(channel, sender, effects[index], step):
             effects[index] = reviewed
         elif index:

@@ -25,6 +25,7 @@ from vantra.detection.ledger import Ledger
 from vantra.detection.membership import add_later_senders, update_senders
 from vantra.detection.model.own_lag import OwnLag
 from vantra.detection.model.screening import MIN_DEFLECTION
+from vantra.detection.readings.ramps import RampEvidence
 from vantra.detection.readings.sensor import Sensor
 from vantra.detection.updates.response_times import list_response_times
 from vantra.fleet.model import Channel, Loop
@@ -62,6 +63,7 @@ def _start_sweep(model: ChannelModel) -> ChannelModel:
         model,
         segments=[],
         survey=b"",
+        ramp=RampEvidence(),
         noise=replace(
             model.noise, difference_count=0, fitted_count=0, is_unexplained=False, scale=0.0, calm_scale=0.0
         ),

@@ -23,6 +23,7 @@ class RuleId(IntEnum):
     RELEASE = 12  # A late release may have masked the looks, so the next one follows a washout.
     CONFIRMATION = 13  # A randomized train.
     SIZING = 14  # A train that measures a confirmed effect.
+    SATURATION = 15  # The looks may have met a latch that was on, or a level at its limit.
 
     @property
     def label(self) -> str:

@@ -23,6 +23,7 @@ MAX_REJECTED_FRACTION = 0.5
 # Of a ramp, the last third of the pulse adds at least this fraction of what the third before it adds. That
 # is a time constant of about three pulses.
 MIN_RAMP_RATIO = 0.75
+FINAL_PART_COUNT = 10  # In the last of these parts, each pulse of a ramp keeps half of the mean rate.
 
 
 class StepSize(NamedTuple):
@@ -122,6 +123,11 @@ def measure_step(channel: ChannelState, key: tuple[int, int]) -> StepSize | None
     index = peak if is_rejected and abs(means[peak]) > SIGNIFICANT_SCORE * errors[peak] else last
     middle, late = np.diff(means[[last // 3, 2 * last // 3, last]]) / (means[last] or math.inf)
     is_ramp = index == last and 1 / 5 < middle < 2 / 3 and MIN_RAMP_RATIO * middle < late < 2 / 3
+    # A step at varying times, or a tank that fills up, has a mean that resembles a ramp.
+    final_count = len(means) // FINAL_PART_COUNT + 1
+    final_growths = (changes[:, last] - changes[:, last - final_count]) * np.sign(means[last])
+    min_growth = abs(means[last]) * final_count / len(means) / 2 - SETTLED_SCORE * math.sqrt(2 * min_variance)
+    is_ramp = is_ramp and final_growths.min() > min_growth
     rate = float(means[last] - means[last // 2]) / max(last - last // 2, 1) / channel.trial_seconds
     growth = (means[last] - means[last // 2]) * np.sign(means[index]) + SETTLED_SCORE * errors[last]
     has_settled = bool(growth < abs(means[index]) / 4)

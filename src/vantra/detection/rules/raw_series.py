@@ -49,7 +49,7 @@ def _bound_exploration(channel: ChannelState, fit: SegmentFit, sender: int | Non
     return bounds
 
 
-class _Series:
+class RawSeries:
     """One hold's readings, less the own transient and the visible responses to all but `sender`.
 
     `values` count from the usual level, in the channel's unit.
@@ -91,7 +91,7 @@ def measure_quiet_scale(holds: Sequence[FloatArray]) -> float:
     return compute_median(np.abs(changes - compute_median(changes))) / kalman.MEDIAN_DEVIATION / math.sqrt(2)
 
 
-def _compute_min_excursion(channel: ChannelState, holds: Sequence[_Series]) -> tuple[float, float]:
+def _compute_min_excursion(channel: ChannelState, holds: Sequence[RawSeries]) -> tuple[float, float]:
     """Return the smallest effect that the rule excludes, and the smallest excursion."""
     changes = np.concatenate([x.values[1:] - x.values[:-1] for x in holds])
     scale = measure_quiet_scale([x.values for x in holds])
@@ -108,7 +108,7 @@ def _compute_min_excursion(channel: ChannelState, holds: Sequence[_Series]) -> t
     return size, max(size, channel.min_effect, 2 * EXCURSION_MULTIPLE * scale)
 
 
-def _list_limits(holds: Sequence[_Series], min_excursion: float) -> list[float]:
+def _list_limits(holds: Sequence[RawSeries], min_excursion: float) -> list[float]:
     parts = [x.sizes[0] for x in holds if np.abs(x.values).max() > min_excursion]
     excursions, scales = np.concatenate([np.empty(0), *parts]), list[float]()
     while len(scales) < MAX_SCALE_COUNT and (scale := float(excursions.max(initial=0.0))) > min_excursion:
@@ -133,7 +133,7 @@ class RawReadings:
     """The readings of `fits`. Of the visible responses, only those to `sender` stay in them."""
 
     def __init__(self, channel: ChannelState, fits: Sequence[SegmentFit], sender: int | None) -> None:
-        self._fits, self._series = fits, [_Series(channel, x, sender) for x in fits]
+        self._fits, self._series = fits, [RawSeries(channel, x, sender) for x in fits]
         # `min_size` is the smallest effect that the rule excludes.
         self.min_size, min_excursion = _compute_min_excursion(channel, self._series)
         self.limits = _list_limits(self._series, min_excursion)  # The scales of the excursions, descending.

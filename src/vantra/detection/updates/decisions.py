@@ -21,6 +21,7 @@ from vantra.detection.effect_review import (
 from vantra.detection.evidence import Neighbor, ObservedResponse
 from vantra.detection.former_responses import drop_tested_responses, keep_untested_responses
 from vantra.detection.ledger import Ledger, Suspect
+from vantra.detection.pulse_review import list_hidden_harms, review_pulses
 from vantra.detection.push_amplitudes import list_parameter_amplitudes
 from vantra.detection.request_causes import list_open_rules
 from vantra.detection.requests import (
@@ -32,6 +33,7 @@ from vantra.detection.requests import (
 from vantra.detection.rules import effort
 from vantra.detection.rules.effort import MAX_EMPTY_COUNT
 from vantra.detection.updates.combination import open_deferred_tests
+from vantra.detection.updates.final_rules import check_saturation
 from vantra.detection.updates.further_probes import list_doubtful_tests, remeasure_next_test
 from vantra.detection.updates.response_times import is_earlier_response, list_dated_tests, list_response_times
 from vantra.detection.updates.washouts import find_release_bound, request_coupled_washouts, request_washouts
@@ -346,9 +348,6 @@ class Decisions:
                 effects[model.id, moments[0].probe_index] = sorted(
                     moments, key=lambda x: x.moment != confirmed.moment
                 )
-        for harm in self._ledger.pairs[sender].reversed_harms:
-            listed = effects.setdefault((harm.channel, harm.probe_index), [])
-            listed += [harm] * all(x.moment != "mean" or x.effect * harm.effect < 0 for x in listed)
         min_effects = {channel.model.id: channel.min_effect for channel in self._ledger.channels}
         listed = [
             replace(x, longest_push_seconds=x.longest_push_seconds or push_seconds.get(x.probe_index))
@@ -356,6 +355,14 @@ class Decisions:
         ]
         for channel in self._ledger.channels:
             listed = review_effects(channel, sender, listed, (verdict.rise - verdict.fall) / 2)
+            listed = review_pulses(channel, sender, listed)
+        for harm in self._ledger.pairs[sender].reversed_harms:  # No later look refutes one.
+            key = harm.channel, harm.probe_index, "mean"
+            if not any(
+                (x.channel, x.probe_index, x.moment) == key and x.effect * harm.effect > 0 for x in listed
+            ):
+                seconds = harm.longest_push_seconds or push_seconds.get(harm.probe_index)
+                listed.append(replace(harm, longest_push_seconds=seconds))
         return [replace(x, min_effect=min_effects.get(x.channel)) for x in listed]
 
     def _list_revised_senders(self, is_selected: NDArray[np.bool_]) -> list[int]:
@@ -428,8 +435,12 @@ class Decisions:
         ledger = self._ledger
         is_confirmed = np.array([pair.is_confirmed for pair in ledger.pairs], bool)
         for sender in (is_confirmed & ledger.is_open).nonzero()[0].tolist():
-            sender_id = ledger.pairs[sender].sender
-            remeasure_next_test(ledger, sender, self.verdicts.get(sender_id) or self._known[sender_id])
+            pair = ledger.pairs[sender]
+            coupling = self.verdicts.get(pair.sender) or self._known[pair.sender]
+            for channel in ledger.channels:  # A new measurement discards the pulses that show them.
+                harms = list_hidden_harms(channel, sender, [*coupling.effects, *pair.reversed_harms])
+                pair.reversed_harms = [*pair.reversed_harms, *harms]
+            remeasure_next_test(ledger, sender, coupling)
         is_pending, is_waiting = np.zeros((2, len(ledger.pairs)), bool)
         for channel in ledger.channels:
             # A verdict states the bounds of the planned ranges, which may differ from the required ones.
@@ -460,6 +471,10 @@ class Decisions:
         is_closed &= ~request_washouts(ledger, is_closed & ~is_confirmed)
         is_closed &= ~request_coupled_washouts(ledger, is_closed & is_confirmed)
         is_closed &= ~open_deferred_tests(ledger.channels, is_closed)
+        is_saturated, reasons = check_saturation(ledger, is_closed & ~is_confirmed)
+        is_closed &= ~is_saturated
+        for sender, reason in reasons.items():
+            self.abandon_pair(sender, reason)
         for sender, bounds in list_bounds(ledger, is_closed & ~is_confirmed).items():
             self._add_clearance(sender, bounds)
         for sender in is_closed.nonzero()[0].tolist():

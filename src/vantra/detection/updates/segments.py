@@ -28,6 +28,7 @@ from vantra.detection.plan_changes import list_members, list_unplanned_senders
 from vantra.detection.readings import phases, sensor
 from vantra.detection.readings.counters import CounterEvidence, compute_rates, update_counter_evidence
 from vantra.detection.readings.phases import CompletedPush, HoldContext, Push
+from vantra.detection.readings.ramps import update_ramp_evidence
 from vantra.detection.readings.sensor import MAX_READING
 from vantra.detection.updates.exact_values import add_codes, ingest_exact_values
 from vantra.experiment.lag import FloatArray, Lag
@@ -139,6 +140,7 @@ class SegmentBuilder:
             self._observation.readings.get(channel.model.id) or np.full(len(times), np.nan), float
         )
         indexes = (self._is_timely & (np.abs(values) < MAX_READING)).nonzero()[0]
+        channel.model.ramp = update_ramp_evidence(channel.model.ramp, times[indexes], values[indexes])
         if self._recognize_counter(channel, values[indexes]):
             values[indexes] = channel.horizon_seconds * compute_rates(times[indexes], values[indexes])
             indexes = indexes[np.abs(values[indexes]) < MAX_READING]

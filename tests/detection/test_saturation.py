@@ -1,0 +1,68 @@
+"""A channel that no push can move any more clears no coupling."""
+
+import math
+
+import numpy as np
+import pytest
+
+from tests.detection.physical_plants import STEP_SECONDS, build_sweep
+from vantra.detection.readings.ramps import RampEvidence, update_ramp_evidence
+from vantra.detection.rules import saturation
+from vantra.protocol.verdicts import DAY_SECONDS, UndecidedReason
+
+SEEDS = range(3)
+
+
+class FillingTank:
+    """It fills within about an hour, and stays full. A push changes the inflow by a third."""
+
+    level = 0.0
+
+    def advance(self, sender, receiver, time, rng):
+        self.level = min(self.level + STEP_SECONDS * (0.3 + 0.1 * sender), 1200)
+        return rng.gauss(self.level + 20 * receiver, 2)
+
+
+class SlowLatch:
+    """It adds 25 while a tank is over half full. A push fills or empties the tank within 5 minutes."""
+
+    level = 0.4
+
+    def advance(self, sender, receiver, time, rng):
+        self.level = min(max(self.level + STEP_SECONDS * math.trunc(1.1 * sender) / 300, 0), 1)
+        return rng.gauss(100 + 60 * receiver + 25 * (self.level > 0.5), 1)
+
+
+def count_clearances(model_type, seeds, kind=None):
+    verdicts = (build_sweep(model_type(), x, "abc", kind).run_rounds(25).get(("a", "b")) for x in seeds)
+    return sum(bool(x and not x.coupled) for x in verdicts)
+
+
+@pytest.mark.parametrize("model_type", [FillingTank, SlowLatch])
+def test_saturated_channel_is_cleared_only_without_the_rule(model_type, monkeypatch):
+    assert count_clearances(model_type, SEEDS) == 0
+    monkeypatch.setattr(saturation, "evaluate_rule", lambda *_: {})
+    assert count_clearances(model_type, SEEDS) > 0
+
+
+def test_pair_on_a_full_tank_names_its_reason_unless_the_channel_is_a_gauge():
+    sweep = build_sweep(FillingTank(), 0, "abc")
+    sweep.run_rounds(25)
+    assert sweep.states["b"].undecided["a"] is UndecidedReason.IRREGULAR_RESPONSE
+    assert count_clearances(FillingTank, [0], "gauge") == 1
+
+
+@pytest.mark.parametrize(
+    "compute_levels",
+    [
+        lambda times: 5000 * np.sin(math.tau * times / DAY_SECONDS),
+        lambda times: -500 * np.exp((times[0] - times) / 400) * (times[0] < 5000),
+    ],
+    ids=["daily_cycle", "own_transients"],
+)
+def test_gauge_never_stays_at_a_limit(compute_levels):
+    rng, evidence = np.random.default_rng(0), RampEvidence()
+    for start in np.arange(0, 2 * DAY_SECONDS, 1800):
+        times = start + np.arange(0, 900, 15.0)
+        evidence = update_ramp_evidence(evidence, times, rng.normal(compute_levels(times)))
+        assert not evidence.limit_span or np.diff(evidence.limit_span) <= saturation.MIN_LIMIT_SECONDS
