@@ -12,7 +12,7 @@ from tests.coordinator.sweep_harness import DAY, HOUR
 from tests.coordinator.test_partitions import RING, STAR, build_bridge, build_chain, build_scenario, run_sweep
 from tests.planning.test_partitions import build_halls, build_topology, cut_fleet, list_sizes
 from tests.simulation.schedules import list_failed_checks
-from vantra.coordinator.sweeps import owner
+from vantra.coordinator.sweeps import owner, receivers
 from vantra.coordinator.sweeps.round_writer import RoundWriter
 from vantra.planning.sweeps.ownership import bundle_components, distribute_partitions
 from vantra.planning.sweeps.partitions import find_partition_number
@@ -124,6 +124,30 @@ def test_leader_plans_only_a_small_fleet(saving_hosts, partition_loop_count, is_
         assert not (await deployment.store.data.get_range("sweep/owner")).entries
 
     run_script(RING, script, partition_loop_count)
+
+
+def test_leader_keeps_no_payload_of_a_large_fleet_until_it_plans_by_itself(monkeypatch, saving_hosts):
+    monkeypatch.setattr(receivers, "MIN_SUMMARIZED_LOOP_COUNT", 1)
+    leader_demands, run_receivers = [], receivers.SweepReceivers.run
+
+    async def record_demands(sweep_receivers):
+        if sweep_receivers.may_omit_payloads:
+            leader_demands.append(sweep_receivers.demands)
+        await run_receivers(sweep_receivers)
+
+    monkeypatch.setattr(receivers.SweepReceivers, "run", record_demands)
+
+    async def end_delegation(deployment):
+        sweep = await deployment.retry_request(lambda node: node.sweeps.start_sweep())
+        await deployment.wait_until(lambda: saving_hosts, "a round")
+        assert {x.payload for x in leader_demands[-1].values()} == {b""}
+        await deployment.force_partitions(5000)
+        await asyncio.sleep(DAY)
+        sweep = await deployment.retry_request(lambda node: node.sweeps.get_sweep(sweep.id))
+        assert sweep.outcome == "completed" and sweep.progress.undecided_count == 0
+        assert find_leader(deployment).coordinator.node_id in saving_hosts
+
+    run_script(RING, end_delegation)
 
 
 def test_owner_loads_only_the_demands_of_its_partitions(monkeypatch):

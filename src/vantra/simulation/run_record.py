@@ -1,11 +1,13 @@
 """The JSON Lines files that a simulation or a demo writes."""
 
 import dataclasses
+import sys
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Literal, TypeVar
 
 import msgspec
+from msgspec.structs import force_setattr
 
 VERDICTS_FILE = "verdicts.jsonl"
 ACTUATIONS_FILE = "actuations.jsonl"
@@ -14,7 +16,7 @@ CHANGES_FILE = "changes.jsonl"
 WAITS_FILE = "waits.jsonl"
 
 Mode = Literal["optimize", "hold", "push", "absent"]
-RowT = TypeVar("RowT")
+RowT = TypeVar("RowT", bound=msgspec.Struct)
 
 
 class ActuationRow(msgspec.Struct, frozen=True, gc=False):
@@ -101,12 +103,22 @@ def read_rows(path: Path, row_type: type[RowT]) -> Iterator[RowT]:
                 raise ValueError(f"{path}, line {line_number}: {error}") from None
 
 
+def _load_rows(path: Path, row_type: type[RowT], *shared_fields: str) -> list[RowT]:
+    """The equal texts of `shared_fields` become one object. They are a third of a record's memory."""
+    rows = []
+    for row in read_rows(path, row_type):
+        for field in shared_fields:
+            force_setattr(row, field, sys.intern(getattr(row, field)))
+        rows.append(row)
+    return rows
+
+
 def load_run_record(directory: Path) -> RunRecord:
     faults_path, changes_path, waits_path = (directory / x for x in (FAULTS_FILE, CHANGES_FILE, WAITS_FILE))
     return RunRecord(
-        list(read_rows(directory / VERDICTS_FILE, VerdictRow)),
-        list(read_rows(directory / ACTUATIONS_FILE, ActuationRow)),
+        _load_rows(directory / VERDICTS_FILE, VerdictRow, "sender", "receiver", "channel"),
+        _load_rows(directory / ACTUATIONS_FILE, ActuationRow, "loop"),
         list(read_rows(faults_path, FaultRow)) if faults_path.exists() else [],
         list(read_rows(changes_path, ChangeRow)) if changes_path.exists() else [],
-        list(read_rows(waits_path, WaitRow)) if waits_path.exists() else [],
+        _load_rows(waits_path, WaitRow, "loop") if waits_path.exists() else [],
     )

@@ -64,27 +64,37 @@ logger = logging.getLogger(__name__)
 CLOCK_CHECK_SECONDS = 60.0  # Event-loop time.
 MAX_CALENDAR_ERROR_SECONDS = 2
 
+_RunPriorityWork = Callable[[SweepRounds, SweepReceivers, asyncio.Event], Awaitable[None]]
+
 
 class SweepDriver:
     def __init__(self, cluster: ClusterState, rng: random.Random) -> None:
         self._cluster = cluster
         self._rng = rng
-        self._components = ComponentGroup(cluster)
         self._assignments = AssignmentCache(cluster)
 
-    async def run(
-        self,
-        leadership: Leadership,
-        run_priority_work: Callable[[SweepRounds, SweepReceivers, asyncio.Event], Awaitable[None]],
-    ) -> None:
+    async def run(self, leadership: Leadership, run_priority_work: _RunPriorityWork) -> None:
         """`run_priority_work` runs beside the sweeps, and shares their ledger and reservations.
 
         Its event is set whenever the control record may have changed, from the end of the first sweep on.
         """
+        self._needs_payloads = asyncio.Event()
+        await self._drive_sweeps(leadership, run_priority_work, may_omit_payloads=True)
+        if self._needs_payloads.is_set():
+            logger.info("The leader plans a large fleet by itself, so it loads all demands again")
+            self._needs_payloads.clear()
+            await self._drive_sweeps(leadership, run_priority_work, may_omit_payloads=False)
+
+    async def _drive_sweeps(
+        self, leadership: Leadership, run_priority_work: _RunPriorityWork, *, may_omit_payloads: bool
+    ) -> None:
+        self._components = ComponentGroup(self._cluster)
         self._has_new_control = asyncio.Event()
         self._fence = leadership.fence
         self._rounds = SweepRounds(self._cluster, self._fence)
-        self._receivers = SweepReceivers(self._cluster, self._fence, self._rounds.false_alarms, {})
+        self._receivers = SweepReceivers(
+            self._cluster, self._fence, self._rounds.false_alarms, {}, may_omit_payloads=may_omit_payloads
+        )
         self._diagnosis = self._cluster.create_diagnosis_work(self._rounds.amplitudes.values, self._fence)
         self._activator = FleetActivator(self._cluster, self._rounds, self._fence)
         self._reconciler = FleetReconciler(
@@ -97,6 +107,7 @@ class SweepDriver:
         try:
             with self._components.follow_conditions(self._absences):
                 await run_until_first_returns(
+                    self._needs_payloads.wait(),
                     self._receivers.run(),
                     self._rounds.reports.run(),
                     self._rounds.amplitudes.run(),
@@ -332,6 +343,11 @@ class SweepDriver:
 
     async def _create_factory(self, context: SweepContext, publisher: ProgressPublisher) -> RunnerFactory:
         sweep = publisher.sweep
+        if not sweep.diagnosis:
+            self._receivers.may_omit_payloads = False
+            if self._receivers.lacks_payloads:
+                self._needs_payloads.set()
+                await asyncio.Event().wait()
         return RunnerFactory(
             self._cluster,
             context,

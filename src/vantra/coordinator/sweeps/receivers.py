@@ -37,6 +37,8 @@ from vantra.store.selected_mirror import SelectedMirror
 from vantra.store.sweeps import require_commit
 
 RECEIVERS_PER_READ = 128
+# Owners plan such a fleet by default, and the payloads are two thirds of a demand's memory.
+MIN_SUMMARIZED_LOOP_COUNT = 20_000
 
 
 class SweepReceivers(Observable[[str]]):
@@ -49,9 +51,15 @@ class SweepReceivers(Observable[[str]]):
         false_alarms: FalseAlarmPool,
         lag_totals: LagTotals,
         loads_all: bool = True,
+        may_omit_payloads: bool = False,
     ) -> None:
-        """Without `loads_all`, `demands` has only the receivers that `select_receivers` has added."""
+        """Without `loads_all`, `demands` has only the receivers that `select_receivers` has added.
+
+        With `may_omit_payloads`, a large fleet's demands are unfit for planning, and set `lacks_payloads`.
+        """
         super().__init__()
+        self.may_omit_payloads = may_omit_payloads
+        self.lacks_payloads = False
         self.has_progress = asyncio.Event()
         self.fleet = cluster.fleets.current  # The driver sets the version whose pairs the states hold.
         self._cluster = cluster
@@ -62,7 +70,8 @@ class SweepReceivers(Observable[[str]]):
         # Applying 150,000 demands at once takes 2 s, in which a new leader would lose its role.
         mirror_type = SlicedMirror if loads_all else SelectedMirror
         self._mirror = GroupedMirror[ReceiverDemand](
-            cluster.store, lambda store: mirror_type(store, DEMAND_PREFIX, decode_demand, self._count_change)
+            cluster.store,
+            lambda store: mirror_type(store, DEMAND_PREFIX, self._decode_demand, self._count_change),
         )
         self.demands = self._mirror.values
         self.lag_totals = lag_totals
@@ -270,6 +279,13 @@ class SweepReceivers(Observable[[str]]):
     async def _update_idle_receivers(self, receiver_ids: Sequence[str], transform: LayoutTransform) -> None:
         await self._reconciled_updater.update_idle_receivers(receiver_ids, transform)
         await self._wait_for_barrier()
+
+    def _decode_demand(self, value: bytes) -> ReceiverDemand:
+        demand = decode_demand(value)
+        if self.may_omit_payloads and len(self._cluster.fleets.topology.loops) >= MIN_SUMMARIZED_LOOP_COUNT:
+            self.lacks_payloads = True
+            return replace(demand, payload=b"")
+        return demand
 
     def _count_change(self, receiver: str, old: ReceiverDemand | None, new: ReceiverDemand | None) -> None:
         self._false_alarms.update_demand(receiver, new)
