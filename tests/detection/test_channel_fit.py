@@ -161,6 +161,14 @@ def test_weak_neighbors_that_oscillate_alike_stay_out_of_the_noise_unit(cycle):
     assert 0.85 < np.mean(units) < 1.1
 
 
+def test_cycle_that_no_curve_explains_does_not_inflate_the_noise_unit():
+    """Curves subtract the cycle on most seeds, so only the largest unit shows whether it counts as noise."""
+    for seed in range(24):
+        rng, cycle = np.random.default_rng(seed), (0.8, 0.8, -0.8, -0.8)
+        segments = [build_oscillating_segment(rng, x, cycle, [2] * 5 + [0] * 10) for x in range(8)]
+        assert add_segments(build_channel(), segments).model.noise.unit < 1.5, seed
+
+
 @pytest.mark.parametrize("quantum", [2.0, 2.5])
 @pytest.mark.parametrize(("transient_size", "stuck_run_count"), [(25, 0), (0, 4)], ids=["slow", "stuck"])
 def test_quantized_sensor_that_seems_stuck_keeps_its_noise_unit(quantum, transient_size, stuck_run_count):
