@@ -103,7 +103,7 @@ def assume_dead_band(sensor: Sensor) -> None:
 
 def update_dead_band(sensor: Sensor, values: FloatArray) -> None:
     """Learn `min_change` from finite `values`. A dead band ends if most of them change, and by any amount."""
-    sizes = np.abs(np.diff(values))
+    sizes = np.abs(values[1:] - values[:-1])
     if not len(sizes := sizes[sizes > 0]):
         return
     sensor.min_change = min(sensor.min_change or math.inf, float(sizes.min()))

@@ -58,7 +58,9 @@ class RawSeries:
     def __init__(self, channel: ChannelState, fit: SegmentFit, sender: int | None) -> None:
         design, segment, is_known = fit.design, fit.segment, _mark_known_looks(channel, fit, sender)
         coefficients = fit.coefficients * fit.is_selected * (design.sources >= 0)
-        self._responses = design.columns @ (coefficients * np.append(is_known, False)[design.sources])
+        self._responses = design.columns @ (
+            coefficients * np.concatenate([is_known, [False]])[design.sources]
+        )
         self._residuals = fit.residuals + design.columns @ coefficients - self._responses
         self._residuals -= compute_median(self._residuals)
         self._channel, self._fit, self._sender = channel, fit, sender
@@ -95,10 +97,10 @@ def _compute_min_excursion(channel: ChannelState, holds: Sequence[RawSeries]) ->
     """Return the smallest effect that the rule excludes, and the smallest excursion."""
     changes = np.concatenate([x.values[1:] - x.values[:-1] for x in holds])
     scale = measure_quiet_scale([x.values for x in holds])
-    size, curvatures = EXCURSION_MULTIPLE * channel.min_effect, np.sign(np.diff(changes))
+    size, curvatures = EXCURSION_MULTIPLE * channel.min_effect, np.sign(changes[1:] - changes[:-1])
     # Noise reverses two thirds of them. A quantized or a noiseless channel has none between its excursions.
     has_noise = (
-        3 * (curvatures[1:] * curvatures[:-1] < 0).sum() > len(changes)
+        3 * np.count_nonzero(curvatures[1:] * curvatures[:-1] < 0) > len(changes)
         and scale > channel.model.sensor.quantum
     )
     if has_noise and not channel.configuration.min_effect_absolute:

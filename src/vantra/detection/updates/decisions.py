@@ -9,6 +9,7 @@ import numpy as np
 from msgspec.structs import astuple, replace
 from numpy.typing import NDArray
 
+from vantra.detection.arrays import mark_members
 from vantra.detection.channel import CERTAIN_SCORE, VISIBLE_SCORE, ChannelState
 from vantra.detection.confirmation.budget import transfer_unused_budget
 from vantra.detection.confirmation.cfar import EdgeResult
@@ -173,28 +174,30 @@ def _list_estimates(ledger: Ledger, is_selected: NDArray[np.bool_]) -> dict[str,
     ranked: dict[int, tuple[tuple[bool, bool, float, float], ChannelState, int]] = {}
     suspects = set[int]()
     for channel in ledger.channels:
-        tests = channel.tests
+        tests, min_effect = channel.tests, channel.min_effect
         rows = (is_selected[tests["sender"]] & np.isfinite(tests["bound"] + tests["error"])).nonzero()[0]
         suspects.update(tests["sender"][tests["is_suspect"] | (tests["score"] > CERTAIN_SCORE)].tolist())
         columns = (tests[x][rows].tolist() for x in ("sender", "probe", "is_suspect", "score", "bound"))
         for row, sender, probe, is_suspect, score, bound in zip(rows.tolist(), *columns, strict=True):
-            size = channel.min_effect * channel.get_probe_factor(sender, probe)
+            size = min_effect * channel.get_probe_factor(sender, probe)
             is_harmful = score > VISIBLE_SCORE and channel.is_harmful(row)
             rank = is_harmful, is_suspect, score * (score > VISIBLE_SCORE), bound / size if size else 0.0
             if sender not in ranked or rank > ranked[sender][0]:
                 ranked[sender] = rank, channel, row
-    estimates, open_rules = {}, list_open_rules(ledger, np.isin(np.arange(len(ledger.pairs)), list(ranked)))
+    if not ranked:
+        return {}
+    estimates, open_rules = {}, list_open_rules(ledger, mark_members(np.arange(len(ledger.pairs)), ranked))
     for sender, (_, channel, row) in sorted(ranked.items()):
-        test = channel.tests[row]
+        _, probe, effect, error, _, bound = channel.tests.item(row)[:6]
         estimates[ledger.pairs[sender].sender] = PairEstimate(
             channel.model.id,
-            int(test["probe"]),
-            float(test["effect"]),
-            float(test["error"]),
-            float(test["bound"]),
+            probe,
+            effect,
+            error,
+            bound,
             channel.model.baseline,
             sender in suspects,
-            "variance" if test["is_variance"] else "mean",
+            "variance" if channel.tests["is_variance"][row] else "mean",
             tuple(x.label for x in sorted(open_rules[sender])),
             channel.counter_horizon_seconds,
         )
@@ -206,7 +209,7 @@ def list_bounds(
 ) -> dict[int, list[tuple[ChannelBound, Suspect]]]:
     """Return, by selected sender, the bound on each channel that has one, and the test that sets it."""
     bounds = defaultdict(list)
-    for index, channel in enumerate(ledger.channels):
+    for index, channel in enumerate(ledger.channels if is_selected.any() else ()):
         rows = is_selected[channel.tests["sender"]].nonzero()[0]
         if not len(rows):
             continue
@@ -569,7 +572,7 @@ class Decisions:
         for channel in ledger.channels:
             is_unmeasured = channel.model.own_lag.is_absent and channel.is_calibrated
             history = effort.Effort(experiment_counts, estimate_hold_count(channel) if is_unmeasured else 0.0)
-            for row, result in effort.evaluate_rule(channel, history).items():
+            for row, result in effort.evaluate_rule(channel.copy_state(), history).items():
                 self.abandon_pair(int(channel.tests["sender"][row]), result.reason)
         self._abandon_unconfirmable_pairs()
         self._abandon_unreleased_pairs()

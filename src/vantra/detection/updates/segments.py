@@ -114,7 +114,8 @@ class SegmentBuilder:
         self._times = np.maximum.accumulate(np.array(observation.times, float))
         # Stored times have 24 bits.
         self._errors = np.array(observation.time_errors) + 1e-6 * (observation.end - observation.start)
-        self._is_timely = np.diff(self._times, prepend=-np.inf) > 1e-6 * (observation.end - observation.start)
+        intervals = self._times - np.concatenate([[-np.inf], self._times[:-1]])
+        self._is_timely = intervals > 1e-6 * (observation.end - observation.start)
         self._is_timely &= (self._times > observation.start) & (self._times <= observation.end)
         self._logs: dict[int, list[ParameterLog]] = {}
 
@@ -169,7 +170,7 @@ class SegmentBuilder:
         is_stuck &= ~mark_members(values[indexes], model.caused_values)
         indexes = indexes[~is_stuck]
         if len(indexes) > 3 and (len(indexes) >= sensor.BLOCK_LENGTH or not model.period_seconds):
-            steps = compute_median(np.diff(times[indexes])) / channel.trial_seconds
+            steps = compute_median(times[indexes[1:]] - times[indexes[:-1]]) / channel.trial_seconds
             model.period_seconds = max(round(steps), 1) * channel.trial_seconds
             model.spread_seconds = 2 * compute_median(self._errors[indexes])
         last_times = times[indexes[-1:]]
@@ -227,9 +228,9 @@ class SegmentBuilder:
                 codes[:, ~_mark_intervals(codes[0], unmodelled)],
             )
         # The rule on raw readings uses the error codes. Voiding the looks that meet them would bias it.
-        raw_times = np.union1d(times, codes[0]) if len(times) >= MIN_READING_COUNT else times
+        raw_times = np.union1d(times, codes[0]) if codes.size and len(times) >= MIN_READING_COUNT else times
         # A delay moves the guard cells of a ramp back over the closing phase, in every repetition.
-        neutral_times = np.union1d(raw_times, last_times)
+        neutral_times = np.sort(np.concatenate([raw_times, last_times]))
         neutral_times = neutral_times[~_mark_intervals(neutral_times, pushes)]
         looks: list[tuple[int, int, bool]] = []
         pulses, look_pushes, voids = [], [], []
