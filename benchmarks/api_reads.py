@@ -44,14 +44,14 @@ def generate_verdict(rng, sender, loop):
     return Verdict(*identity, *sizes, rng.gauss(50, 10), 1.0, p_value, tokens, 1, 0, decided_at)
 
 
-async def save_map(store, topology):
+async def save_map(store, topology, build_verdict=generate_verdict):
     """Return the number of verdicts."""
     repository, rng, loops = ReceiverRepository(store), random.Random(0), iter(topology.loops.values())
 
     async def save_receivers():
         count = 0
         for loop in loops:
-            verdicts = tuple(generate_verdict(rng, sender, loop) for sender in topology.list_senders(loop.id))
+            verdicts = tuple(build_verdict(rng, sender, loop) for sender in topology.list_senders(loop.id))
             state = msgspec.structs.replace(open_pairs(topology, loop.id, None, 0, ()), verdicts=verdicts)
             demand = summarize_demand(topology, state)  # A cancellation rewrites each receiver without one.
             assert await repository.save_receiver(await repository.load_receiver(loop.id), state, demand)

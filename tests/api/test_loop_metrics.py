@@ -140,6 +140,7 @@ async def run_prometheus(server, directory):
     with reserve_port() as reservation:
         address = f"127.0.0.1:{reservation.getsockname()[1]}"
     options = f"--web.listen-address={address}", "--config.file=prometheus.yaml", "--log.level=warn"
+    options += ("--storage.tsdb.path=data",)  # Debian's default is one directory for all runs.
     process = await asyncio.create_subprocess_exec(binary, *options, cwd=directory)
 
     async def run_query(expression):

@@ -59,8 +59,8 @@ async def test_couplings_are_ranked_filtered_and_described(nodes):
         page = await nodes[1].maps.list_couplings(selection)
         assert (list_names(page.items), page.total_count) == (expected, len(expected))
     couplings = await nodes[1].maps.get_loop_couplings("b")
-    assert (list_names(couplings.incoming), list_names(couplings.outgoing)) == (["cb", "ab"], ["bm"])
-    view = couplings.incoming[1]
+    assert (list_names(couplings.incoming), list_names(couplings.outgoing)) == (["ab", "cb"], ["bm"])
+    view = couplings.incoming[0]
     assert (view.push_values, view.percent, view.unit, view.resources) == ({"cap": 1.5}, 5.0, "W", ("feed",))
 
 

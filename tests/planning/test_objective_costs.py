@@ -37,7 +37,8 @@ def add_round(table, round_id, holds):
 
 
 def list_costs(table, loops, now=100 * HOUR):
-    return ObjectiveCosts(table, loops, NO_HARMS, now).list_loop_costs(0, len(loops))
+    costs = ObjectiveCosts(table, loops, now)
+    return costs.list_loop_costs(costs.rank_loops(), NO_HARMS)
 
 
 def test_cost_follows_the_goal_and_extends_to_the_holds_without_a_comparison():
@@ -49,11 +50,20 @@ def test_cost_follows_the_goal_and_extends_to_the_holds_without_a_comparison():
     assert (cost.mean_cost, cost.total_cost) == pytest.approx((4.0, 12.0))
 
 
+def test_loops_are_ranked_by_their_relative_total_cost():
+    table, loops = HoldTable(), [*map(build_loop, "abcd")]
+    add_round(table, 1, zip(loops[1:], [(HOUR, 100, 90), (HOUR, 1000, 1020), (HOUR, 10, 11)], strict=True))
+    assert [x.loop for x in list_costs(table, loops)] == ["d", "c", "b", "a"]
+
+
 def test_one_hold_has_no_error_and_counts_for_no_owner():
     table, loop = HoldTable(), build_loop("a")
     add_round(table, 1, [(loop, (HOUR, 100, 110))])
-    costs = ObjectiveCosts(table, [loop], NO_HARMS, HOUR)
-    [own], [summed] = costs.list_loop_costs(0, 1)[0].channels, costs.list_owner_costs()[0].channels
+    costs = ObjectiveCosts(table, [loop], HOUR)
+    [own], [summed] = (
+        costs.list_loop_costs([0], NO_HARMS)[0].channels,
+        costs.list_owner_costs(NO_HARMS)[0].channels,
+    )
     assert (own.mean_cost, own.mean_cost_error, summed.mean_cost) == (10.0, None, None)
 
 
@@ -84,7 +94,7 @@ def test_intervals_have_the_truth_in_95_percent_despite_noise_that_loops_share(h
         noise = rng.normal(size=400).repeat(5) + 0.3 * rng.normal(size=2000)
         rows = zip(rng.uniform(600, 1800, 2000), np.full(2000, 100.0), 103 + noise, strict=True)
         add_round(table, round_id, zip(loops, rows, strict=True))
-    costs = ObjectiveCosts(table, loops, NO_HARMS, 100 * HOUR)
-    for entries in (costs.list_loop_costs(0, 2000), costs.list_owner_costs()):
+    costs = ObjectiveCosts(table, loops, 100 * HOUR)
+    for entries in (costs.list_loop_costs(range(2000), NO_HARMS), costs.list_owner_costs(NO_HARMS)):
         covered = [abs(x.channels[0].mean_cost - 3) <= x.channels[0].mean_cost_error for x in entries]
         assert 0.92 <= np.mean(covered) <= 0.985

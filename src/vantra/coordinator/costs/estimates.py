@@ -10,7 +10,7 @@ from contextlib import suppress
 from vantra.coordinator.costs.dry_run_process import DryRunProcesses, RunDryRun
 from vantra.coordinator.costs.start_conditions import StartConditionReader
 from vantra.coordinator.diagnosis.service import DiagnosisService
-from vantra.coordinator.fleet_registry import FleetRegistry
+from vantra.coordinator.fleet_registry import FleetRegistry, FleetVersion
 from vantra.coordinator.investigations.service import InvestigationService, validate_request
 from vantra.coordinator.membership.service_clock import ServiceClock
 from vantra.coordinator.sweeps.operations import (
@@ -36,21 +36,21 @@ from vantra.planning.sweeps.scope import count_pairs, expand_scope, validate_sco
 from vantra.protocol.costs import InvestigationPlan
 from vantra.protocol.diagnoses import DiagnosisPlan, DiagnosisRequest
 from vantra.protocol.investigations import InvestigationRequest
-from vantra.protocol.sweeps import DailyInterval, PairScope, SweepCost, SweepEstimate
+from vantra.protocol.sweeps import DailyInterval, MeasuredSweep, PairScope, SweepCost, SweepEstimate
 from vantra.protocol.verdicts import ReceiverState, UndecidedReason
 from vantra.store.batching import BATCH_SIZE
 from vantra.store.receivers import ReceiverRepository
-from vantra.store.sweeps import SweepControl
+from vantra.store.sweeps import CostRecord, SweepControl
 
-# A dry run analyzes each hold of each receiver, in about 30 ms. A larger retest resembles a sweep, and is
-# extrapolated from the last one.
-MAX_DRY_RUN_HOLD_COUNT = 400
+# The receivers' holds for one look at each test. A dry run analyzes about three times as many, in 30 ms each.
+# A larger retest resembles a sweep, and is extrapolated from the last one.
+MAX_DRY_RUN_HOLD_COUNT = 150
 # Each diagnosed channel takes up to 3 s. Over more of them, the errors of their typical costs average out.
 MAX_DRY_RUN_TARGET_COUNT = 6
 
 
-def _count_expected_holds(topology: Topology, receivers: Collection[str], cost: SweepCost) -> int:
-    loops = (topology.loops[x] for x in receivers)
+def _count_min_holds(topology: Topology, senders: Mapping[str, Collection[str]]) -> int:
+    cost, loops = estimate_scope(topology, senders, None), (topology.loops[x] for x in senders)
     return sum(
         math.ceil(cost.loops[x.id].held_seconds / x.get_max_hold_seconds(topology.settings)) for x in loops
     )
@@ -87,7 +87,8 @@ class EstimateService:
         measurement_hours: tuple[DailyInterval, ...] = (),
     ) -> SweepEstimate:
         """Estimate a retest of `scope`, or else a full sweep."""
-        topology, run_blocking = (await self._fleets.load_current()).topology, self._run_blocking
+        fleet, run_blocking = await self._fleets.load_current(), self._run_blocking
+        topology = fleet.topology
         (control, _), now, senders = (
             await self._sweeps.repository.load_control(),
             self._clock.get_time(),
@@ -100,15 +101,13 @@ class EstimateService:
         if deadline_seconds is not None:
             validate_deadline(topology, deadline_seconds)
         validate_measurement_hours(control.policy, measurement_hours, now)
-        previous = None
-        with suppress(LookupError):
-            previous = await self._sweeps.repository.load_measured_sweep()
-        cost, planned = await run_blocking(estimate_scope, topology, senders, previous), None
-        if senders and _count_expected_holds(topology, senders, cost) <= MAX_DRY_RUN_HOLD_COUNT:
+        record, planned = await self._sweeps.repository.load_cost(), None
+        if senders and await run_blocking(_count_min_holds, topology, senders) <= MAX_DRY_RUN_HOLD_COUNT:
             planned = await self._run_job(topology, control, senders, ())
         if planned:
             held_seconds, seconds, reasons = planned.held_seconds, planned.duration_seconds, planned.reasons
         else:
+            cost = await self._extrapolate_cost(fleet, senders, record)
             budgets = await self.conditions.load_budgets(control.policy, is_for_incident=bool(scope))
             cost, limited_loops, _ = await run_blocking(limit_cost, cost, budgets, True)
             held_seconds, seconds = sum(x.held_seconds for x in cost.loops.values()), cost.active_seconds
@@ -120,7 +119,7 @@ class EstimateService:
             held_seconds / 3600,
             seconds / 3600,
             select_deadline(control.policy, deadline_seconds) / 3600,
-            previous.sweep_id if previous else None,
+            record.sweep_id if record else None,
             end and (end - now) / 3600,
             calendar.find_window(now, topology.settings.max_hold_seconds) is not None,
             planned and planned.round_count,
@@ -133,7 +132,7 @@ class EstimateService:
         topology, cases, amplitudes = await self._diagnoses.load_estimated_cases(request)
         control, _ = await self._sweeps.repository.load_control()
         cost = None
-        if sum(len(case.targets) for case in cases) <= MAX_DRY_RUN_TARGET_COUNT:
+        if sum(len(case.targets) or 1 for case in cases) <= MAX_DRY_RUN_TARGET_COUNT:
             cost = await self._run_job(topology, control, {}, cases)
         if cost is None:
             budgets = await self.conditions.load_budgets(control.policy, is_for_incident=True)
@@ -147,6 +146,19 @@ class EstimateService:
         part = topology.select_neighborhood(request.loop, *case.requested_senders)
         conditions = await self.conditions.load_conditions(topology, part, await self._sweeps.get_policy())
         return await self._run_blocking(estimate_investigation, part, case, conditions)
+
+    async def _extrapolate_cost(
+        self, fleet: FleetVersion, senders: Mapping[str, Collection[str]] | None, record: CostRecord | None
+    ) -> SweepCost:
+        previous = None
+        if record and record.fleet_version == fleet.version:
+            if senders is None and len(record.cost.loops) == len(fleet.topology.loops):
+                return record.cost
+            previous = MeasuredSweep(record.sweep_id, fleet.topology.fleet, record.cost)
+        elif record:
+            with suppress(LookupError):
+                previous = await self._sweeps.repository.load_measured_sweep()
+        return await self._run_blocking(estimate_scope, fleet.topology, senders, previous)
 
     async def _run_job(
         self,

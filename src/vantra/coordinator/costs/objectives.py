@@ -1,8 +1,6 @@
 """What holds have cost in the loops' objectives, beside the harm that the recommended limits would remove."""
 
 from collections import Counter
-from collections.abc import Callable
-from typing import TypeVar
 
 from vantra.coordinator.costs.hold_history import HoldHistory
 from vantra.coordinator.diagnosis.results import HarmReport
@@ -12,12 +10,11 @@ from vantra.coordinator.maps.directory import resolve_filter
 from vantra.coordinator.membership.service_clock import ServiceClock
 from vantra.coordinator.tasks import RunBlocking
 from vantra.diagnosis.operation import REMOVED_SHARE
+from vantra.fleet.model import Loop
 from vantra.fleet.visibility import UNRESTRICTED, Visibility
 from vantra.planning.costs.objective_costs import ObjectiveCosts, RemovableHarms
 from vantra.protocol.costs import LoopCosts, OwnerCosts
 from vantra.protocol.views import CouplingFilter
-
-_Result = TypeVar("_Result")
 
 
 def sum_removable_harms(report: HarmReport) -> RemovableHarms:
@@ -61,27 +58,30 @@ class ObjectiveCostService:
         visibility: Visibility = UNRESTRICTED,
     ) -> tuple[list[LoopCosts], int]:
         """Return a slice of the loops, the costliest first, and the number of all."""
-        return await self._compute_costs(lambda x: x.list_loop_costs(start, end), loop, owner, visibility)
+        loops = await self._select_loops(loop, owner, visibility)
+        # The harms do not affect the order, so only those of the slice are read.
+        costs = await self._compute_costs(loops)
+        indexes = await self._run_blocking(lambda: costs.rank_loops()[start:end])
+        harms = await self._load_harms([loops[x] for x in indexes])
+        return await self._run_blocking(costs.list_loop_costs, indexes, harms), len(loops)
 
     async def list_owner_costs(self, visibility: Visibility = UNRESTRICTED) -> list[OwnerCosts]:
-        return (await self._compute_costs(ObjectiveCosts.list_owner_costs, None, None, visibility))[0]
+        loops = await self._select_loops(None, None, visibility)
+        costs = await self._compute_costs(loops)
+        return await self._run_blocking(costs.list_owner_costs, await self._load_harms(loops))
 
-    async def _compute_costs(
-        self,
-        summarize: Callable[[ObjectiveCosts], _Result],
-        loop: str | None,
-        owner: str | None,
-        visibility: Visibility,
-    ) -> tuple[_Result, int]:
-        fleet, now = await self._fleets.load_current(), self._clock.get_time()
+    async def _select_loops(self, loop: str | None, owner: str | None, visibility: Visibility) -> list[Loop]:
+        fleet = await self._fleets.load_current()
         names, topology = resolve_filter(fleet, CouplingFilter(loop=loop, owner=owner)), fleet.topology
         if names.loop:
             visibility.require_loop(topology, names.loop)
         loops = [topology.loops[names.loop]] if names.loop else visibility.list_loops(topology)
-        loops = [x for x in loops if names.owner in (None, x.owner)]
-        report = await self._diagnoses.load_harms(names.loop)
-        async with self._history.open_table(now) as table:
-            result = await self._run_blocking(
-                lambda: summarize(ObjectiveCosts(table, loops, sum_removable_harms(report), now))
-            )
-        return result, len(loops)
+        return [x for x in loops if names.owner in (None, x.owner)]
+
+    async def _compute_costs(self, loops: list[Loop]) -> ObjectiveCosts:
+        async with self._history.open_table(now := self._clock.get_time()) as table:
+            return await self._run_blocking(ObjectiveCosts, table, loops, now)
+
+    async def _load_harms(self, loops: list[Loop]) -> RemovableHarms:
+        report = await self._diagnoses.load_incoming_harms([loop.id for loop in loops])
+        return await self._run_blocking(sum_removable_harms, report)

@@ -1,8 +1,9 @@
 """What an operator can do with diagnoses, on any node. A diagnosis runs as a sweep."""
 
+import asyncio
 import itertools
 import math
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from contextlib import aclosing, suppress
 
 import msgspec
@@ -47,6 +48,7 @@ from vantra.store.receivers import ReceiverRepository
 from vantra.store.sweeps import CONTROL_KEY
 
 RECEIVERS_PER_READ = 16
+MAX_SINGLE_READ_COUNT = 64  # The diagnoses of more senders are read as one range.
 # An estimate reads the measured lags of this many receivers, and takes the declared lags of the others.
 MAX_ESTIMATE_RECEIVERS = 512
 SCHEDULE_ACTOR = "schedule"
@@ -177,6 +179,28 @@ class DiagnosisService:
             [x for x in rows if not loop or loop in (x.sender, x.receiver)],
             [x for x in pairs if not loop or loop in (x.sender, x.receiver)],
             [x for x in incomplete_pairs if not loop or loop in x],
+        )
+
+    async def load_incoming_harms(self, receivers: Collection[str]) -> HarmReport:
+        """Like `load_harms`, for the pairs to `receivers`. It reads only their senders, so no row has a
+        meaningful `is_outdated`.
+        """
+        snapshot = await self._snapshots.open_couplings(None)
+        view = snapshot.view_couplings()
+        rows = {x: row for x in receivers if (row := view.get_row(x))}
+        if len(senders := {sender for row in rows.values() for sender in row}) > MAX_SINGLE_READ_COUNT:
+            summaries = {
+                x.sender: x async for x in self.repository.iterate_summaries() if x.sender in senders
+            }
+            operations = {
+                x.sender: x async for x in self.repository.iterate_operations() if x.sender in senders
+            }
+        else:
+            summaries = await self.repository.load_summaries(senders)
+            loaded = await asyncio.gather(*map(self.repository.load_operation, summaries))
+            operations = {x.sender: x for x, _ in loaded if x}
+        return await self._run_blocking(
+            lambda: build_harm_report(Couplings(snapshot.fleet, rows), summaries, operations, None)
         )
 
     async def get_policy(self) -> DiagnosisPolicy:

@@ -6,7 +6,8 @@ random drift, correlated readings, and disturbances that several loops share.
 """
 
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
+from functools import cached_property
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -45,8 +46,8 @@ class _GroupCosts(NamedTuple):
 class ObjectiveCosts:
     """A series is one comparable channel of one of `loops`. All methods are CPU-bound."""
 
-    def __init__(self, table: HoldTable, loops: Sequence[Loop], harms: RemovableHarms, now: float) -> None:
-        self._loops, self._harms = loops, harms
+    def __init__(self, table: HoldTable, loops: Sequence[Loop], now: float) -> None:
+        self._loops = loops
         rounds, loop_indexes = (
             table.select_rounds(now - COST_WINDOW_HOURS * 3600),
             table.find_loop_indexes(loop.id for loop in loops),
@@ -71,57 +72,58 @@ class ObjectiveCosts:
         self._rows, self._series = rows[series >= 0], series[series >= 0]
         self._rows["change"] -= _estimate_drifts(self._rows, self._series)
 
-    def list_loop_costs(self, start: int, end: int) -> list[LoopCosts]:
-        """Return a slice of the loops, by their largest total cost relative to its channel's mean."""
-        costs = self._estimate_groups(np.arange(len(self._channels)), len(self._channels), min_hold_count=1)
-        signs = np.array([_get_sign(x) for x in self._channels])
+    @cached_property
+    def _series_costs(self) -> _GroupCosts:
+        return self._estimate_groups(np.arange(len(self._channels)), len(self._channels), min_hold_count=1)
+
+    def rank_loops(self) -> list[int]:
+        """Return the loops' indexes, by their largest total cost relative to its channel's mean."""
+        costs, signs = self._series_costs, np.array([_get_sign(x) for x in self._channels])
         with np.errstate(divide="ignore", invalid="ignore"):
             ratios = signs * costs.mean_changes * costs.held_hours / np.abs(costs.ordinary_means)
         largest = np.full(len(self._loops), -np.inf)
         np.fmax.at(largest, self._series_loops, ratios)
-        return [
-            LoopCosts(
-                loop.id,
-                loop.owner,
-                float(self._held_hours[index]),
-                tuple(
-                    _build_cost(x, costs, series, self._harms.means.get((loop.id, x.id)))
-                    for series in range(*self._first_series[index : index + 2].tolist())
-                    for x in [self._channels[series]]
-                ),
-                self._harms.unmeasured_counts[loop.id],
-            )
-            for index in np.lexsort((-self._held_hours, -largest))[start:end].tolist()
-            for loop in [self._loops[index]]
-        ]
+        return list(np.lexsort((-self._held_hours, -largest)).tolist())
 
-    def list_owner_costs(self) -> list[OwnerCosts]:
+    def list_loop_costs(self, indexes: Iterable[int], harms: RemovableHarms) -> list[LoopCosts]:
+        return [self._describe_loop(index, harms) for index in indexes]
+
+    def _describe_loop(self, index: int, harms: RemovableHarms) -> LoopCosts:
+        loop, (first, end) = self._loops[index], self._first_series[index : index + 2].tolist()
+        channels = tuple(
+            _build_cost(channel, self._series_costs, series, harms.means.get((loop.id, channel.id)))
+            for series, channel in enumerate(self._channels[first:end], first)
+        )
+        hours = float(self._held_hours[index])
+        return LoopCosts(loop.id, loop.owner, hours, channels, harms.unmeasured_counts[loop.id])
+
+    def list_owner_costs(self, harms: RemovableHarms) -> list[OwnerCosts]:
         """Return the owners by their held time."""
         indexes: dict[tuple[str, str, str, str | None], int] = {}
         examples: dict[int, tuple[str, Channel]] = {}
-        harms: dict[int, float] = {}
+        group_harms: dict[int, float] = {}
         groups = []
         for loop_index, channel in zip(self._series_loops.tolist(), self._channels, strict=True):
             loop = self._loops[loop_index]
             group = indexes.setdefault((loop.owner, channel.id, channel.unit, channel.goal), len(indexes))
             groups.append(group)
             examples[group] = loop.owner, channel
-            if (harm := self._harms.means.get((loop.id, channel.id))) is not None:
-                harms[group] = harms.get(group, 0.0) + harm
+            if (harm := harms.means.get((loop.id, channel.id))) is not None:
+                group_harms[group] = group_harms.get(group, 0.0) + harm
         costs = self._estimate_groups(np.array(groups, np.int64), len(indexes), min_hold_count=2)
         loops: dict[str, list[int]] = {}
         for index, loop in enumerate(self._loops):
             loops.setdefault(loop.owner, []).append(index)
         channels: dict[str, list[ObjectiveCost]] = {owner: [] for owner in loops}
         for group, (owner, channel) in examples.items():
-            channels[owner].append(_build_cost(channel, costs, group, harms.get(group)))
+            channels[owner].append(_build_cost(channel, costs, group, group_harms.get(group)))
         owners = (
             OwnerCosts(
                 owner,
                 len(members),
                 float(self._held_hours[members].sum()),
                 tuple(sorted(channels[owner], key=lambda x: (-x.held_hours, x.channel))),
-                sum(self._harms.unmeasured_counts[self._loops[x].id] for x in members),
+                sum(harms.unmeasured_counts[self._loops[x].id] for x in members),
             )
             for owner, members in loops.items()
         )
