@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 from scipy.special import logsumexp
 
 from vantra.experiment.lag import FloatArray, Lag
@@ -22,6 +23,7 @@ MAX_READING_COUNT = 600  # Beyond it, the oldest recordings are left out, which 
 MAP_PRIOR_FACTOR = 10.0  # For a neighbor with a harmful coupling on the map.
 FAILED_PRIOR_FACTOR = 1e-3  # The next best explanation then takes over, unless it is far worse.
 MIN_SUSPECT_PROBABILITY = 0.5
+MIN_SECOND_PROBABILITY = 0.1
 GROUP_PRIOR = 0.1  # Of a harm to which many neighbors contribute.
 MIN_GROUP_SIZE = 5
 MIN_HARM_FRACTION = 0.1  # Of the channel's largest harm. A smaller term may only correct that one's shape.
@@ -105,7 +107,7 @@ def rank_neighbors(case: Case, recordings: Sequence[Recording]) -> Ranking:
             if (key := tuple(x.round_id for x in usable)) not in features_by_rounds:
                 grid = FeatureGrid(usable, list(case.senders.values()))
                 features_by_rounds[key] = grid, grid.list_features()
-            rankings.append(_ChannelRanker(case, channel, *features_by_rounds[key]).build_ranking())
+            rankings.append(_rank_for_channel(case, channel, *features_by_rounds[key]))
     # Before any reading, the prior odds of 1 are a probability of 1/2.
     priors = {x: prior / 2 for x, prior in _compute_priors(case, [*case.map_effects, *case.senders]).items()}
     probabilities = {
@@ -114,7 +116,9 @@ def rank_neighbors(case: Case, recordings: Sequence[Recording]) -> Ranking:
         if x in case.senders
     }
     suspects: dict[str, Suspect] = {}
-    for suspect in sorted((x for y in rankings for x in y.suspects), key=lambda x: -abs(x.effect) / x.noise):
+    for suspect in sorted(
+        (x for y in rankings for x in y.suspects), key=lambda x: (x.is_tentative, -abs(x.effect) / x.noise)
+    ):
         suspects.setdefault(suspect.sender, suspect)
     order = dict.fromkeys([*suspects, *sorted(probabilities, key=lambda x: -probabilities[x])])
     return Ranking(
@@ -124,6 +128,26 @@ def rank_neighbors(case: Case, recordings: Sequence[Recording]) -> Ranking:
         any(x.is_ambiguous for x in rankings),
         tuple(x for ranking in rankings for x in ranking.weakly_bounded_channels),
     )
+
+
+def _rank_for_channel(
+    case: Case, channel: Channel, grid: FeatureGrid, features: Sequence[Feature]
+) -> Ranking:
+    """A delay makes one hold look like a later one. A close second then shares the round of the first's train."""
+    ranking = _ChannelRanker(case, channel, grid, features).build_ranking()
+    if len(grid.recordings) > 1 or len(ranking.suspects) != 1:
+        return ranking
+    first = ranking.suspects[0].sender
+    close_ids = {x for x, y in ranking.probabilities.items() if y >= MIN_SECOND_PROBABILITY} - {first}
+    if not close_ids:
+        return ranking
+    others = _ChannelRanker(
+        case._replace(failed_senders=case.failed_senders | {first}), channel, grid, features
+    )
+    seconds = [
+        replace(x, is_tentative=True) for x in others.build_ranking().suspects[:1] if x.sender in close_ids
+    ]
+    return ranking._replace(suspects=[*ranking.suspects, *seconds])
 
 
 class _ChannelRanker:
