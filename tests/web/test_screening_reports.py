@@ -17,6 +17,14 @@ from vantra.protocol.investigations import (
     ReceiverFindings,
 )
 from vantra.store.investigations import build_findings_write
+from vantra.store.screening import ScreeningState, build_state_put
+
+
+async def test_findings_state_the_cost_of_the_screening(server):
+    state = ScreeningState(sweep_id=3, held_seconds=5400.0, screened_count=7)
+    await server.coordinator.store.commit([], [build_state_put(state)])
+    output = (await run_command(server, "findings")).stdout
+    assert "Screening after sweep 3: 1.5 further held loop-hours for 7 receivers; 0 running" in output
 
 
 async def test_reports_of_the_screening_show_beside_the_verdicts(server, page):

@@ -15,6 +15,7 @@ from vantra.cli.investigation_output import (
     print_progress,
     print_ranking,
 )
+from vantra.cli.screening import print_screening
 from vantra.cli.sweeps import DryRunOption
 
 POLL_SECONDS = 1.0
@@ -130,6 +131,7 @@ async def list_findings(session: Session, loop: LoopOption = None) -> None:
     """List the harms that investigations have confirmed, and the interference that they could not explain."""
     entries = await session.client.get("/v1/findings", loop=loop)
     session.print_result(entries, lambda _: print_findings(entries, "There are no findings."))
+    await print_screening(session)
 
 
 def register_commands(app: typer.Typer) -> None:

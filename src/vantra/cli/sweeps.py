@@ -22,6 +22,7 @@ from vantra.cli.output import (
     print_table,
 )
 from vantra.cli.schedule import parse_measurement_hours
+from vantra.cli.screening import print_screening
 from vantra.cli.sweep_results import has_no_result, require_result
 
 _POLL_SECONDS = 1.0
@@ -319,6 +320,7 @@ async def show_sweep(
         await _follow_sweep(session, sweep, None)
     else:
         session.print_result(sweep, _print_sweep)
+        await print_screening(session, sweep_id)
 
 
 async def _follow_sweep(session: Session, sweep: dict[str, Any], scope: dict[str, Any] | None) -> None:

@@ -136,6 +136,16 @@ class Investigation(msgspec.Struct, frozen=True):
     pulse_count: int = 0
 
 
+class Screening(msgspec.Struct, frozen=True):
+    """The progress and the cost of the screening after the last completed full sweep."""
+
+    sweep_id: int  # 0 before the first.
+    screened_count: int  # Receivers whose investigations have ended. One that is repeated counts twice.
+    running_count: int
+    queued_count: int  # The budget may end before the queue does.
+    held_loop_hours: float  # Of the investigations that have ended. The sweep's own cost lacks them.
+
+
 class ReceiverFindings(msgspec.Struct, frozen=True):
     """What investigations have found for one receiver. One that finds no cause clears it."""
 

@@ -14,11 +14,13 @@ _DUE_KEY = "screening/due"
 class ScreeningState(msgspec.Struct, frozen=True):
     """Only the leader writes it."""
 
+    sweep_id: int = 0
     queue: tuple[str, ...] = ()  # The receivers to screen, the most important first.
     urgent_ids: frozenset[str] = frozenset()  # Those among them that are out of turn.
     running_ids: tuple[int, ...] = ()  # Of the investigations whose results have yet to be applied.
     remaining_seconds: float = 0.0  # Of the budget for held time.
     held_seconds: float = 0.0  # Of all finished investigations since the last sweep.
+    screened_count: int = 0
     is_long: bool = False  # As in `Baseline`, like the next.
     measurement_hours: tuple[DailyInterval, ...] = ()
     next_receiver: str = ""  # The next sweep screens in the order of the ids, from this one on.

@@ -6,7 +6,8 @@ import msgspec
 
 from vantra.api.routing import OPERATORS, READERS, READERS_AND_LOOPS, RequestContext, RouteTable
 from vantra.api.schemas import Identifier, Input
-from vantra.protocol.investigations import Investigation, InvestigationRequest, ReceiverFindings
+from vantra.protocol.investigations import Investigation, InvestigationRequest, ReceiverFindings, Screening
+from vantra.store.screening import load_screening
 
 routes = RouteTable()
 
@@ -51,6 +52,14 @@ async def list_investigations(context: RequestContext, query: InvestigationsQuer
     """List the retained investigations, newest first."""
     investigations = await context.coordinator.investigations.list_investigations(query.loop)
     return [x for x in investigations if context.redactor.covers_loop(x.request.loop)]
+
+
+@routes.register_route("GET", "/v1/screening", READERS, requires_time=False)
+async def get_screening(context: RequestContext) -> Screening:
+    """Get the progress and the held time of the screening that follows the last completed full sweep."""
+    state, _ = await load_screening(context.coordinator.store)
+    counts = state.screened_count, len(state.running_ids), len(state.queue)
+    return Screening(state.sweep_id, *counts, state.held_seconds / 3600)
 
 
 @routes.register_route("GET", "/v1/findings", READERS_AND_LOOPS, serves_owners=True, requires_time=False)

@@ -118,6 +118,8 @@ class ScreeningScheduler:
             next_receiver=next(iter(later_ids), self._state.next_receiver),
             remaining_seconds=seconds,
             held_seconds=0.0,
+            screened_count=0,
+            sweep_id=sweep.id,
             is_long=seconds >= len(queue) * MAX_ROUND_TRIALS * topology.settings.trial_seconds,
             measurement_hours=sweep.measurement_hours,
         )
@@ -214,7 +216,9 @@ class ScreeningScheduler:
             return
         investigation, baseline = record.investigation, record.baseline
         seconds = 3600 * investigation.held_loop_hours
-        state = replace(state, held_seconds=state.held_seconds + seconds)
+        state = replace(
+            state, held_seconds=state.held_seconds + seconds, screened_count=state.screened_count + 1
+        )
         if findings := investigation.findings:
 
             def withdraw(topology: Topology, _: str, old: ReceiverState | None) -> ReceiverState | None:

@@ -157,6 +157,8 @@ class LiveSweep:
             await asyncio.sleep(POLL_SECONDS)
 
     async def save_record(self, directory: Path, faults: Sequence[FaultRow] = ()) -> None:
+        """It turns the cluster's screening off, whose holds would start while the record is collected."""
+        await retry_request(self._stop_screening)
         await self._wait_for_holds()
         if self._operator:
             await self._operator.stop()
@@ -172,6 +174,14 @@ class LiveSweep:
         with (directory / VERDICTS_FILE).open("wb") as file:
             async for chunk in self._client.stream_body("/v1/export"):
                 file.write(chunk)
+
+    async def _stop_screening(self) -> None:
+        if (policy := await self._client.get("/v1/schedule")).get("screen_receivers"):
+            try:
+                await self._client.put("/v1/schedule", policy | {"screen_receivers": False})
+            except ApiError as error:
+                if error.status != 403:  # A reader may record a sweep, but not change the policy.
+                    raise
 
     async def _wait_for_holds(self) -> None:
         """Wait until no loop is held at the plant. The score reports those still held at the timeout."""
