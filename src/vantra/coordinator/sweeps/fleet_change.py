@@ -2,7 +2,7 @@
 
 - A loop that joins, and a harmless edit, take effect at once.
 - A restriction, move or removal cancels the loop's experiments at once, and waits only for its open lease.
-- Any other change takes effect between the loop's rounds.
+- Any other change takes effect between the loop's rounds. It cancels a round of the screening.
 
 Settings that forbid the planned rounds cancel them, and take effect once no lease is active.
 The activation of a change and the save of a round exclude each other, so neither misses the other.
@@ -29,6 +29,7 @@ from vantra.planning.sweeps.scope import list_guarded_resources
 from vantra.planning.sweeps.succession import find_successors
 from vantra.protocol.fleets import PendingChange, PendingChanges, PendingReason
 from vantra.protocol.records import Lease, LeaseState
+from vantra.protocol.rounds import is_automatic
 from vantra.store.codec import SkipCorruptRecord
 from vantra.store.fleet_queue import (
     QUEUE_COUNTER_KEY,
@@ -146,6 +147,12 @@ class FleetActivator:
             review = await cluster.run_blocking(review_patch, current.topology, queue.merge_patches())
             for active_round in list(cluster.rounds.rounds.values()):
                 await rounds.restrict_round(active_round, review.restrictions)
+                index = active_round.index
+                if (
+                    is_automatic(index.plan.priority_id)
+                    and index.holds.keys() & review.reconfigured_loops.keys()
+                ):
+                    await rounds.cancel_round(active_round)
             waits = await self._list_waits(current.topology, review)
             ready, pending = split_patch(current.topology, review.patch, waits.keys())
             # No round may have been saved since the feed was read.
