@@ -133,7 +133,7 @@ def rank_neighbors(case: Case, recordings: Sequence[Recording]) -> Ranking:
 def _rank_for_channel(
     case: Case, channel: Channel, grid: FeatureGrid, features: Sequence[Feature]
 ) -> Ranking:
-    """A delay makes one hold look like a later one. A close second then shares the round of the first's train."""
+    """A delay makes one hold look like a later one. A close second shares the first's round."""
     ranking = _ChannelRanker(case, channel, grid, features).build_ranking()
     if len(grid.recordings) > 1 or len(ranking.suspects) != 1:
         return ranking
