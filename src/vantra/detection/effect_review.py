@@ -152,7 +152,8 @@ def _review_effect(
         if difference > tolerance or not expected or (is_precise and has_no_steady_state):
             is_latch = any(x.is_paired and x.effect * step.effect < 0 for x in responses.values())
             return _adopt_step(channel, effect, step, is_integrating, is_latch)
-        if expected * step.effect < 0 and responses and probe not in responses:
+        is_supported = math.copysign(1.0, expected) * step.effect > MIN_SUPPORTING_SCORE * step.error
+        if not is_supported and responses and probe not in responses:
             return None  # Only the model shows it, which the sender's other probe has refuted.
         # Two errors reach the part of the difference that the step test's own error does not explain.
         min_error = math.sqrt(max(difference**2 - step.error**2, 0.0)) / 2

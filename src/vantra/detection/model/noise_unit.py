@@ -15,9 +15,8 @@ from vantra.detection.arrays import mark_members
 from vantra.detection.channel import VISIBLE_SCORE, ChannelState
 from vantra.detection.model import survey
 from vantra.detection.model.bursts import list_burst_senders
-from vantra.detection.model.coincidences import mark_abrupt_changes
 from vantra.detection.model.design import EXPLORATION_VARIANCE, MIN_CURVE_ERROR, compute_median
-from vantra.detection.model.imitation import is_replicated
+from vantra.detection.model.irregular_changes import mark_irregular_changes
 from vantra.detection.model.isolated_values import mark_isolated_readings
 from vantra.detection.model.kalman import MEDIAN_DEVIATION
 from vantra.detection.model.neighbors import list_curves
@@ -66,8 +65,9 @@ def _mark_quiet_readings(channel: ChannelState, fit: SegmentFit, unscreened: set
     # A neighbor that can add only a small part of this segment's variance does not disturb it.
     limit = max(1.0, fit.variance_factor, float(np.diff(fit.residuals).var()) / 2) / 15
     explorers = zip(fit.design.explorers.tolist(), fit.design.explorer_variances.tolist(), strict=True)
+    burst_senders = list_burst_senders(channel)
     for (sender, start, end, has_log, is_unavailable), variance in explorers:
-        neighbor = channel.model.neighbors.get(sender)
+        neighbor = None if sender in burst_senders else channel.model.neighbors.get(sender)
         count = 1 if has_log else 0 if is_unavailable else 3 if sender in unscreened else 2
         if neighbor and neighbor.largest_size and variance > limit:
             is_subtracted = subtracted.count(sender) == len(neighbor.curves)
@@ -246,15 +246,6 @@ def _estimate_acyclic_fraction(differences: FloatArray, indexes: FloatArray) -> 
     return min(fractions)
 
 
-def _has_irregular_response(channel: ChannelState) -> bool:
-    """Return whether an abrupt change at any time may be a part of a response, or its misfit."""
-    min_size = channel.quiet_scale / MIN_CURVE_ERROR * MAX_EXACT_ACTIVITY
-    return channel.model.noise.has_coincidence or any(
-        x.shapes or x.spreads or (x.size > min_size and is_replicated(channel, sender))
-        for sender, x in channel.model.neighbors.items()
-    )
-
-
 def _collect_differences(
     channel: ChannelState, fits: Sequence[SegmentFit], max_scale: float
 ) -> tuple[FloatArray, list[FloatArray], bool]:
@@ -278,8 +269,9 @@ def _collect_differences(
     has_reference = sum(int(is_quiet[1].sum()) for is_quiet in quiet_marks) >= MIN_PRECISE_COUNT
     bounds = {} if has_reference else _bound_exploration_variances(channel)
     changes, marks, series, index_offset = [], [], [], 0
-    has_irregular_response = _has_irregular_response(channel)
-    for fit, is_quiet in zip(fits, quiet_marks, strict=True):
+    max_regular_size = channel.quiet_scale / MIN_CURVE_ERROR * MAX_EXACT_ACTIVITY
+    irregular_marks = mark_irregular_changes(channel, fits, max_regular_size)
+    for fit, is_quiet, is_irregular in zip(fits, quiet_marks, irregular_marks, strict=True):
         design, count = fit.design, len(fit.design.looks)
         responses = design.columns[:, :count] @ (fit.coefficients * fit.is_selected)[:count]
         is_usable = design.times[1:] - design.times[:-1] < 1.5 * channel.period_seconds
@@ -292,8 +284,7 @@ def _collect_differences(
             is_usable &= ~(is_isolated[1:] | is_isolated[:-1])
         activities = _compute_activity(channel, fit)[1:]
         is_usable &= ~_mark_outlying_misfits(fit, activities, max_scale) & ~_mark_spread_changes(channel, fit)
-        if has_irregular_response:
-            is_usable &= ~mark_abrupt_changes(channel, fit)[1:]
+        is_usable &= ~is_irregular[1:]
         residuals = (fit.residuals + fit.compute_lines()) * design.scale  # Lines are part of the noise unit.
         hidden = _compute_hidden_variances(fit, variances, bounds)[1:]
         indexes = np.arange(len(hidden)) + index_offset

@@ -18,6 +18,7 @@ from vantra.detection.model.looks import History
 from vantra.detection.model.measurement import SUSPECT_SCORE, Measurement
 from vantra.detection.model.regression import SegmentFit
 from vantra.detection.model.screening import compute_first_deficit
+from vantra.detection.model.shape_search import MAX_RELEASE_TRIALS, compute_longest_release
 from vantra.experiment.lag import FloatArray
 
 MAX_AMBIGUOUS_LOOK_COUNT = 8  # After these, a shape or a spread that has not become clear is absent.
@@ -33,6 +34,7 @@ MAX_OTHER_LAG_LOOK_COUNT = 12
 SEARCH_INTERVAL = 4  # Looks between the searches for a shape, after `MAX_AMBIGUOUS_LOOK_COUNT`.
 MAX_ERROR_RATIO = 4.0  # A fit whose error is this far below that of the plain mean has rejected the spread.
 MAX_TERM_RATIO = 1.5  # A smaller change of a term does not outdate the fit.
+MAX_RELEASE_RATIO = 1.5  # Of the fitted release of a spread to the latest one that the search looks for.
 
 T = TypeVar("T")
 # The shapes and the spreads of a channel's model as positive numbers, by their kind, sender and probe.
@@ -59,6 +61,21 @@ def list_changed_senders(old: Terms, new: Terms) -> set[int]:
 def _update_entry(entries: dict[int, T], probe: int, value: T | None) -> dict[int, T]:
     """Return a copy, because fits of the channel share `entries`."""
     return {x: y for x, y in (entries | {probe: value}).items() if y is not None}
+
+
+def _drop_endless_shape(channel: ChannelState, result: Irregularity) -> Irregularity:
+    """Return `result` without the shape of a spread that would outlast every washout.
+
+    Such a spread explains the noise of all readings, so none could refute it or calibrate the channel.
+    """
+    if not (result.spread and result.shape):
+        return result
+    fall, trial_seconds = result.shape.fall, channel.trial_seconds
+    max_seconds = MAX_RELEASE_RATIO * compute_longest_release(channel.max_hold_seconds, trial_seconds)
+    is_endless = fall.total_seconds > max_seconds or fall.time_constant > max(
+        MAX_RELEASE_TRIALS * trial_seconds, 2 * channel.own_lag.time_constant
+    )
+    return result._replace(shape=None) if is_endless else result
 
 
 def _write_test(channel: ChannelState, test: Table, result: Irregularity, is_confirmed: bool) -> None:
@@ -180,6 +197,7 @@ def write_irregularities(
             result = analysis.find_irregularity(effect, bool(is_unexplained[test]), has_other_response)
         else:
             result = analysis.measure_irregularity(analysis.known, bool(was_unfinished[test]))
+        result = _drop_endless_shape(channel, result)
         if result.shape and not analysis.known:  # The sender's lag may then fit its other probes.
             has_new_shape.add(sender)
         _write_test(channel, tests[test : test + 1], result, bool(history.is_confirmed[test]))
