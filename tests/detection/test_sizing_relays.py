@@ -1,6 +1,12 @@
 """Cleared loops optimize during a sizing train, unless they may have biased the size."""
 
+import pytest
+
 from tests.detection.response_plant import Response, ResponseSweep
+from vantra.detection.confirmation.relayed_sizes import is_sizing_exposed
+from vantra.detection.evidence import Neighbor
+from vantra.detection.ledger import Ledger
+from vantra.experiment.lag import Lag
 
 RELAYS = "cdefgh"
 HALF_SLOW = [Response("ab", 8), Response("ab", 8, rise=20, fall=20)]
@@ -44,3 +50,11 @@ def test_loops_that_follow_only_long_pushes_add_nothing_to_the_size():
     verdicts = [x.run_to_deadline()["ab"] for x in sweeps]
     assert any(x.get_pair("a", "b").needs_held_relays for x in sweeps)
     assert all(x.effect < 16 + 3 * x.effect_error for x in verdicts)
+
+
+@pytest.mark.parametrize(("lag", "is_exposed"), [(None, True), (Lag(2.0), True), (Lag(60.0), False)])
+def test_cleared_loops_hold_for_the_sizing_only_of_a_clearly_longer_lag(lag, is_exposed):
+    sweep = ResponseSweep("ab", [], 0)
+    ledger = Ledger(sweep.topology, sweep.states["b"])
+    ledger.pairs[0].is_confirmed, ledger.channels[0].model.neighbors = True, {0: Neighbor(lag)}
+    assert is_sizing_exposed(ledger, 0) == is_exposed

@@ -1,6 +1,7 @@
 """Rounds make progress on hard channels."""
 
 import pytest
+from msgspec.structs import replace
 
 from vantra.detection.ledger import Ledger
 from vantra.detection.receiver import summarize_demand
@@ -55,3 +56,20 @@ def test_job_that_fills_every_round_does_not_starve_shorter_ones(short_deficit, 
         held_loops.append({hold.loop for hold in plan.holds})
     for index in range(len(held_loops) - 4):
         assert set.union(*held_loops[index : index + 5]) >= demands.keys(), held_loops
+
+
+def test_confirmation_of_a_carried_pair_precedes_the_short_looks_of_others():
+    """The looks fill the lock for several rounds, and are worth more for each cell than the long train."""
+    sweep = IdealSweep(build_uniform_scenario(SIGNAL_KINDS["white"], Settings(), 20, 0, 1, 0), 0)
+    sweep.analyze_holds(sweep.execute_round(sweep.plan_round()))
+    demands = {}
+    for receiver, state in sweep.states.items():
+        ledger = Ledger(sweep.topology, state)
+        tests, ledger.is_open[:] = ledger.channels[0].tests, True
+        tests[["error", "score", "cleared", "deficit"]] = 0.3, 0.0, 0, 8.0
+        if receiver == "loop-0":
+            tests[["effect", "score", "is_suspect", "width_seconds"]][0] = 3.0, 10.0, True, 150.0
+        demand = summarize_demand(sweep.topology, state, ledger)
+        demands[receiver] = replace(demand, carried_senders=tuple(range(19)), open_count=19)
+    request = RoundRequest(round_id=2, sweep_id=1, earliest_start=sweep.time, demands=demands)
+    assert any(x.train for x in RoundPlanner(sweep.topology).plan_round(request).experiments)

@@ -41,6 +41,16 @@ def is_first_attempt(pair: PairEvidence, false_alarm_rate: float) -> bool:
     return pair.false_alarm_budget >= false_alarm_rate
 
 
+def may_borrow(pair: PairEvidence, false_alarm_rate: float) -> bool:
+    """Return whether the pair's next attempt is its first or its second, which may get a loan."""
+    return pair.false_alarm_budget >= false_alarm_rate * (1 - PAIR_SHARE)
+
+
+def _is_counted(attempt: Attempt) -> bool:
+    """Return whether the attempt is among those whose failures limit the loans."""
+    return attempt.is_first or attempt.loan > 0
+
+
 def start_attempt(
     evidence: Evidence,
     pair: PairEvidence,
@@ -55,9 +65,12 @@ def start_attempt(
     pool_debit = min(compute_pool_debit(evidence, false_alarm_rate), grant)
     evidence.false_alarm_pool -= pool_debit
     evidence.false_alarm_account.debt += grant - pool_debit
-    evidence.false_alarm_account.attempt_count += is_first
     pair.false_alarm_budget *= 1 - PAIR_SHARE
-    return Attempt(channel, probe, sign, level, level, pool_debit, loan=grant - pool_debit, is_first=is_first)
+    attempt = Attempt(
+        channel, probe, sign, level, level, pool_debit, loan=grant - pool_debit, is_first=is_first
+    )
+    evidence.false_alarm_account.attempt_count += _is_counted(attempt)
+    return attempt
 
 
 def charge_aborted_train(
@@ -72,7 +85,7 @@ def charge_aborted_train(
 def refund_attempt(evidence: Evidence, attempt: Attempt) -> None:
     evidence.false_alarm_pool += attempt.pool_debit
     evidence.false_alarm_account.debt -= attempt.loan
-    evidence.false_alarm_account.detection_count += attempt.is_first
+    evidence.false_alarm_account.detection_count += _is_counted(attempt)
 
 
 def transfer_unused_budget(evidence: Evidence, pair: PairEvidence) -> None:

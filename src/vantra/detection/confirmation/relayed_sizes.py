@@ -14,15 +14,20 @@ from vantra.detection.ledger import Ledger
 # Trains after a confirmation measure a slow effect until it has this relative error.
 MAX_RELATIVE_ERROR = 0.125
 MAX_ERROR_MULTIPLE = 2.0  # A size is stated to be within this many errors.
+MAX_LAG_RATIO = 1.5  # First looks size a response up to this multiple of the own lag, plus one trial.
 
 
 def is_sizing_exposed(ledger: Ledger, sender: int) -> bool:
     """Return whether the cleared loops optimize during the next sizing train of `sender`.
 
-    A response with another lag or shape than the channel's has no precise size yet to compare with.
+    A response with a longer lag or another shape than the channel's has no precise size yet to compare with.
     """
-    pair, neighbors = ledger.pairs[sender], (x.model.neighbors.get(sender) for x in ledger.channels)
-    is_irregular = any(x and (x.lag or x.shapes) for x in neighbors)
+    pair, is_irregular = ledger.pairs[sender], False
+    for channel in ledger.channels:
+        if neighbor := channel.model.neighbors.get(sender):
+            max_seconds = MAX_LAG_RATIO * channel.own_lag.total_seconds + channel.trial_seconds
+            seconds = (neighbor.lag or channel.own_lag).total_seconds
+            is_irregular |= bool(neighbor.shapes) or seconds > max_seconds
     return pair.is_confirmed and not (pair.needs_held_relays or is_irregular)
 
 

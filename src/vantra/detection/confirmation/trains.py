@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 from scipy.ndimage import median_filter
 
-from vantra.detection.channel import VISIBLE_SCORE, ChannelState
+from vantra.detection.channel import STRONG_SCORE, VISIBLE_SCORE, ChannelState
 from vantra.detection.confirmation import aligned, budget, cfar
 from vantra.detection.confirmation.draws import Draw, describe_draw
 from vantra.detection.confirmation.raw_trains import select_raw_train
@@ -273,6 +273,9 @@ def confirm_suspect(
     max_count = MAX_GROWING_TRAIN_COUNT if edges.next_level > attempt.initial_level else MAX_TRAIN_COUNT
     if edges.next_level > MIN_LEVEL_FRACTION * attempt.initial_level and len(attempt.traces) < max_count:
         attempt.level, pair.attempt = edges.next_level, attempt
-    elif log_ratios is None or not pair.needs_held_relays:  # Otherwise the relays explain the failure.
+    elif log_ratios is None or not (
+        pair.needs_held_relays or channel.tests["score"][suspect.test] > STRONG_SCORE
+    ):
+        # Relays, or one bad reading, can fail an aligned train although the model describes its response.
         channel.tests["failure_count"][suspect.test] += 1
     return None

@@ -12,6 +12,7 @@ from vantra.planning.rounds.jobs import compute_lock_loads
 # At a lateness of 1, a train no longer waits for its channel's screening if it needs at most this fraction of
 # the loops that may hold. Two such trains can run at once.
 MAX_EARLY_HELD_FRACTION = 0.4
+MAX_CARRIED_HELD_COUNT = 40  # Nor does that of a carried pair wait if it needs at most this many loops.
 # A sender's trains wait for its retests, whose suspects could share them, until at most this many
 # are left, or this many per neighbor.
 MAX_OPEN_RETESTS = 4
@@ -61,7 +62,11 @@ def select_due_requests(fleet: FleetArrays, demand: RoundDemand, requests: Reque
     trains = trains[demand.is_unscreened[requests.channels[trains]]]
     required_counts = np.diff(demand.required_neighbors.offsets)[requests.channels[trains]]
     is_due = np.ones(len(requests.senders), bool)
-    is_due[trains] = required_counts <= max_counts[requests.senders[trains]]
+    # The screening of a carried pair's channel may not end before its confirmation.
+    max_counts = np.maximum(
+        max_counts[requests.senders[trains]], MAX_CARRIED_HELD_COUNT * requests.is_carried[trains]
+    )
+    is_due[trains] = required_counts <= max_counts
     requests = requests.select_rows(is_due | requests.is_urgent)
 
     loop_count, is_screening = len(fleet.loop_ids), requests.cell_counts == 0

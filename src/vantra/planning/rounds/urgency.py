@@ -4,6 +4,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from vantra.experiment.lag import FloatArray
+from vantra.experiment.rule_ids import RuleId
 from vantra.planning.rounds.arrays import IntArray, gather_rows, reduce_groups
 from vantra.planning.rounds.demand import Requests, RoundDemand
 from vantra.planning.rounds.fleet import CROWDED_MEMBER_COUNT, FleetArrays
@@ -86,7 +87,9 @@ def compute_urgencies(
         compute_lock_loads(fleet, jobs.senders, jobs.lengths) > MIN_CONTENDED_FRACTION * demand.round_cells
     )
     is_starved = is_contended & _mark_starved_jobs(fleet, demand, requests, request_jobs, jobs)
-    for is_preferred in (is_starved, is_carried):
+    # The looks of a carried pair's channel may never end before its confirmation, and short jobs pack better.
+    is_carried_train = requests.is_carried & (requests.rule_ids == RuleId.CONFIRMATION)
+    for is_preferred in (is_starved, is_carried, np.bincount(request_jobs, is_carried_train, job_count) > 0):
         # No other job is then worth more of a lock's time.
         max_rate = ((costs + urgencies) / jobs.lengths.clip(min=1)).max()
         urgencies += max_rate * jobs.lengths * (is_preferred & (costs > 0))
