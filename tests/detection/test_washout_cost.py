@@ -4,7 +4,7 @@ import string
 
 import pytest
 
-from tests.detection.response_plant import ResponseSweep
+from tests.detection.response_plant import Response, ResponseSweep
 from tests.detection.synthetic_channel import TRIAL, Hold, build_channel
 from vantra.detection.evidence import Washout, WashoutLooks, decode_evidence
 from vantra.detection.model.fitting import fit_channel
@@ -87,3 +87,30 @@ def test_small_level_shift_counts_only_against_the_washout_that_contains_it(size
     assert residuals.is_steady(scale=1.0) == is_steady
     assert not residuals.has_shift(0.0, hold.edges[0, 0])
     assert residuals.has_shift(hold.edges[0, 1], hold.times[-1])
+
+
+def list_washout_leads(sweep):
+    """Run `sweep`. Return, by served washout, the holds of its sender and receiver before the first pulse."""
+    leads = []
+    for plan in iter(sweep.plan_round, None):
+        starts = {hold.loop: hold.start for hold in plan.holds}
+        for receiver, sender in ((x.loop, y) for x in plan.holds for y in x.retested_senders):
+            time = min(x.pulses[0].start for x in plan.experiments if x.sender == sender)
+            is_requested = any(x.is_requested for x in sweep.get_pair(sender, receiver).washouts.values())
+            if is_requested and time - starts[sender] > 60 * TRIAL:
+                leads.append(((time - starts[sender]) / TRIAL, (time - starts[receiver]) / TRIAL))
+        sweep.analyze_holds(sweep.execute_round(plan))
+    return leads
+
+
+@pytest.mark.parametrize("loop_ids", ["ab", "abcde"])
+def test_receiver_records_only_the_end_of_a_washout_but_every_pulse_after_it(loop_ids):
+    leads = [x for seed in range(4) for x in list_washout_leads(ResponseSweep(loop_ids, [], seed))]
+    assert any(receiver_lead < 35 for _, receiver_lead in leads)
+    assert all(receiver_lead >= 10 for _, receiver_lead in leads)
+
+
+def test_receiver_records_the_whole_washout_once_a_masked_response_has_shown():
+    sweep = ResponseSweep("ab", [Response("ab", 12, knee=0.3, saturation=0.3, release=50)], 0)
+    assert max(receiver_lead for _, receiver_lead in list_washout_leads(sweep)) > 50
+    assert sweep.run_to_deadline()["ab"].coupled

@@ -19,12 +19,10 @@ def build_sweep(release_trials, seed, fleet_cap, agent_cap, max_release_seconds=
 
 
 @pytest.mark.parametrize(("fleet_cap", "agent_cap"), [(600, None), (1800, 600)])
-def test_release_within_a_short_cap_is_not_cleared(request, fleet_cap, agent_cap):
+def test_release_within_a_short_cap_is_not_cleared(fleet_cap, agent_cap):
     for seed in range(3):
         sweep = build_sweep(30, seed, fleet_cap, agent_cap)
         assert "ab" not in sweep.run_to_deadline(), seed
-        if (agent_cap, seed) == (600, 2):
-            request.applymarker(pytest.mark.xfail(strict=True, reason="raw_rule_preempts_late_release"))
         assert sweep.states["b"].undecided == {"a": UndecidedReason.TOO_SLOW_FOR_CAP}, seed
         assert sweep.states["b"].estimates["a"].is_suspect, seed
 

@@ -7,7 +7,7 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from tests.detection.response_plant import Response, ResponsePlant, ResponseSweep, find_effect
+from tests.detection.response_plant import TRIAL_SECONDS, Response, ResponsePlant, ResponseSweep, find_effect
 from tests.detection.sweeps import StrictSweep, build_coupling, build_scenario
 from vantra.detection.evidence import decode_evidence
 from vantra.detection.receiver import summarize_channels
@@ -128,14 +128,16 @@ def test_dwell_time_or_ramp_wastes_no_washout(fields):
 
 
 def end_long_holds(sweep, reason):
-    """Run a round in which "b" leaves its hold after 60 trials. Return whether there was one."""
+    """Run a round in which "b" leaves its hold 60 trials into the round. Return whether there was one."""
     if not (plan := sweep.plan_round()):
         return False
     results = sweep.execute_round(plan)
     for index, (observation, context) in enumerate(results):
-        if observation.loop == "b" and len(observation.times) > 60:
-            fields = {"times": observation.times[:60], "time_errors": observation.time_errors[:60]}
-            fields |= {"readings": {"load": observation.readings["load"][:60]}, "end": observation.times[60]}
+        count = sum(x < plan.start + 60 * TRIAL_SECONDS for x in observation.times)
+        if observation.loop == "b" and len(observation.times) > count:
+            fields = {"times": observation.times[:count], "time_errors": observation.time_errors[:count]}
+            fields |= {"readings": {"load": observation.readings["load"][:count]}}
+            fields |= {"end": observation.times[count]}
             results[index] = replace(observation, abort_reason=reason, **fields), context
     sweep.analyze_holds(results)
     return True

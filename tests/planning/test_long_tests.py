@@ -4,9 +4,13 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from tests.detection.sweeps import build_scenario
 from vantra.detection.evidence import LOOK_DTYPE
 from vantra.detection.ledger import Ledger
+from vantra.detection.model.events import BLOCK_LENGTH
 from vantra.detection.receiver import summarize_demand
+from vantra.detection.requests import build_payload
+from vantra.experiment.demand import REQUEST_DTYPE, decode_payload
 from vantra.experiment.rule_ids import RuleId
 from vantra.fleet.model import Settings
 from vantra.planning.rounds.demand import RoundDemand
@@ -72,3 +76,14 @@ def test_long_test_ends_no_later_than_the_queue_of_its_lock(loop_count, min_frac
         return count_first_pulses(sweep, ledger)
 
     assert min_fraction <= count_pulses(8.0) / count_pulses(0.0) <= max_fraction
+
+
+def test_look_at_a_coincidence_of_a_partial_probe_has_a_whole_block_of_readings():
+    sweep = IdealSweep(build_scenario("ab", [], parameters="xy"), 0)
+    sweep.analyze_holds(sweep.execute_round(sweep.plan_round()))
+    ledger = Ledger(sweep.topology, sweep.states["a"])
+    tests, ledger.is_open[:] = ledger.channels[0].tests, True
+    tests[["error", "score", "cleared", "deficit", "rule_id"]] = 0.3, 0.0, 0, 0.5, RuleId.MEAN
+    tests["rule_id"][2], ledger.channels[0].model.noise.difference_count = RuleId.EVENT_RATE, 100
+    requests = np.frombuffer(decode_payload(build_payload(ledger)).requests, REQUEST_DTYPE)
+    assert requests["width_cells"][2:].tolist() == [BLOCK_LENGTH, 0]

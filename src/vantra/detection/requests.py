@@ -22,6 +22,7 @@ from vantra.detection.ledger import Ledger, Suspect
 from vantra.detection.membership import list_later_senders
 from vantra.detection.model import kalman
 from vantra.detection.model.bursts import list_burst_senders
+from vantra.detection.model.events import BLOCK_LENGTH
 from vantra.detection.model.neighbors import is_survey_due
 from vantra.detection.model.noise_unit import MIN_DIFFERENCE_COUNT
 from vantra.detection.model.pulse_gains import Sampling, compute_cell_gains, compute_pulse_gains
@@ -34,6 +35,7 @@ from vantra.detection.request_causes import list_rule_ids
 from vantra.detection.washout_lengths import (
     compute_screening_washout,
     compute_train_washout,
+    compute_washout_reference,
     compute_washout_seconds,
     is_washout_requested,
 )
@@ -217,7 +219,7 @@ def _request_grant(ledger: Ledger, suspect: Suspect) -> tuple[int, float, bool]:
         return sender, 0.0, False
     # The length of a train on raw readings does not follow from its level.
     is_raw = probe in channel.model.neighbors.get(sender, Neighbor()).raw_responses
-    may_borrow = budget.is_first_attempt(pair, rate) and not is_raw
+    may_borrow = budget.may_borrow(pair, rate) and not is_raw
     return sender, budget.compute_pool_debit(ledger.evidence, rate), may_borrow
 
 
@@ -276,6 +278,9 @@ def _request_screening(
         tests["sender"], [*filter(channel.is_misdescribed, channel.model.neighbors)]
     )
     widths = np.maximum(tests["width_seconds"], channel.horizon_seconds * is_misdescribed)
+    # A partial probe's usual pulse has one reading, which would refute a coincidence only after many looks.
+    needs_block = requests["is_partial"] & (requests["rule_id"] == RuleId.EVENT_RATE)
+    widths = np.maximum(widths, BLOCK_LENGTH * channel.period_seconds * needs_block)
     requests["width_cells"] = np.ceil(widths / channel.settings.trial_seconds)
     requests["deficit"] = np.where(is_first, first_deficits, deficits.clip(0.1, 1e3))
     delays = np.where(is_first, _compute_max_delay(channel) * (factors == 1), tests["delay"])
@@ -439,6 +444,7 @@ def build_payload(ledger: Ledger) -> bytes:
     is_coupled[list(suspects)] = True
     requests, neighbors, unscreened_channels = [], [], []
     washouts: list[tuple[int, bool, float]] = []
+    references: dict[int, float] = defaultdict(float, dict.fromkeys(steps, math.inf))  # By sender.
     empty_count = max((x.empty_count for x in itertools.compress(ledger.pairs, ledger.is_open)), default=0)
     channels = np.zeros(len(ledger.channels) if ledger.is_open.any() else 0, demand.CHANNEL_DTYPE)
     for index, channel in enumerate(ledger.channels[: len(channels)]):
@@ -452,8 +458,13 @@ def build_payload(ledger: Ledger) -> bytes:
         washouts += [(x, False, 2 * compute_step_seconds(channel)) for x in channel_steps]
         requests.append(screening := _request_screening(ledger, index, is_screened, is_coupled))
         senders = set(screening["sender"].tolist())
-        washouts += [(x, False, compute_screening_washout(ledger, index, x)) for x in sorted(senders)]
-        washouts += [(x, False, y) for x, y in _list_first_washouts(ledger, index, screening).items()]
+        for sender in sorted(senders):
+            if seconds := compute_screening_washout(ledger, index, sender):
+                washouts.append((sender, False, seconds))
+                references[sender] = max(references[sender], compute_washout_reference(ledger, index, sender))
+        for sender, seconds in _list_first_washouts(ledger, index, screening).items():
+            washouts.append((sender, False, seconds))
+            references[sender] = math.inf
         washouts += [
             (int(channel.tests["sender"][x.test]), True, compute_train_washout(ledger, x))
             for x in trains[index]
@@ -491,5 +502,6 @@ def build_payload(ledger: Ledger) -> bytes:
             x for x, y in suspects.items() if is_train_paired(ledger.channels[y.channel], y.test)
         ),
         aligned_trains=tuple(filter(None, (offer_aligned_train(ledger, x) for x in suspects.values()))),
+        washout_references=tuple((x, y) for x, y in references.items() if y < math.inf),
     )
     return demand.encode_payload(payload)

@@ -27,6 +27,7 @@ MAX_CAP_FRACTION = 0.6  # Of a repeated washout. The rest of a hold is needed to
 PLANNED_CAP_FRACTION = 0.96  # The planner keeps slack below a cap, and rounds to cells.
 MAX_LOOK_COUNT = 3  # After washouts and without a response. Later looks need none, even if the level changes.
 MAX_SETTLING_HOLD_COUNT = 2  # A sweep's first holds, in which all loops take part, and one more for a fault.
+MAX_CALM_UNIT_RATIO = 2.0  # Of the noise unit to the noise between spikes, on a channel without a load.
 
 
 def evaluate_release(ledger: Ledger, index: int, sender: int) -> dict[int, RuleResult]:
@@ -95,14 +96,34 @@ def _is_settling_due(channel: ChannelState) -> bool:
     return is_possible and is_due and measure_settled_scale(channel) == math.inf
 
 
+def _needs_whole_washout(ledger: Ledger, index: int, sender: int) -> bool:
+    """Return whether the next look at `sender` on the channel at `index` needs calm readings before it."""
+    channel = ledger.channels[index]
+    # Without it, a spread that is released late would fill the readings of every sender's look.
+    is_needed = bool(channel.model.noise.calm_scale) or _is_settling_due(channel)
+    return is_needed or any(x == channel.model.id for x, _ in ledger.pairs[sender].remeasured_tests)
+
+
+def compute_washout_reference(ledger: Ledger, index: int, sender: int) -> float:
+    """Return for how many seconds at the end of a screening washout the channel at `index` must record.
+
+    The pulse after a washout shows a masked response by its rise. The earlier readings matter once a rise has
+    shown, and on a channel whose loads or isolated values take many readings to describe.
+    """
+    channel, pair = ledger.channels[index], ledger.pairs[sender]
+    washout, noise = pair.washouts.get(index, Washout()), channel.model.noise
+    has_rise = has_any_response(washout) or any(x.response_count for x in washout.looks.values())
+    has_load = noise.lines or noise.unit > MAX_CALM_UNIT_RATIO * channel.quiet_scale
+    is_irregular = has_load or channel.model.sensor.isolated_values or channel.is_level
+    if has_rise or is_irregular or pair.is_confirmed or washout.missed_count:
+        return math.inf
+    return math.inf if _needs_whole_washout(ledger, index, sender) else PRECISE_COUNT * channel.period_seconds
+
+
 def compute_screening_washout(ledger: Ledger, index: int, sender: int) -> float:
     """Return the seconds of washout that the next look at `sender` needs on the channel at `index`."""
-    channel, washout = ledger.channels[index], ledger.pairs[sender].washouts.get(index, Washout())
-    # Without it, a spread that is released late would fill the readings of every sender's look.
-    is_needed = bool(channel.model.noise.calm_scale)
-    is_needed |= _is_settling_due(channel)
-    is_needed |= any(x == channel.model.id for x, _ in ledger.pairs[sender].remeasured_tests)
-    is_longest = has_any_response(washout)
+    washout = ledger.pairs[sender].washouts.get(index, Washout())
+    is_needed, is_longest = _needs_whole_washout(ledger, index, sender), has_any_response(washout)
     if washout.is_requested:
         look_count = max((x.count for x in washout.looks.values()), default=0)
         is_needed |= not is_mostly_steady(washout) and look_count < MAX_LOOK_COUNT

@@ -110,6 +110,8 @@ class DemandPayload(msgspec.Struct, frozen=True, array_like=True, gc=False):
     # A suspect's sender whose train a slot can replace, its effect over `min_effect`, and its level.
     slot_requests: tuple[tuple[int, float, float], ...] = ()
     returning_suspects: tuple[int, ...] = ()  # Senders whose suspected response an earlier verdict lists.
+    # A sender for whose screening washout the receiver holds only at the end, and for how many seconds.
+    washout_references: tuple[tuple[int, float], ...] = ()
 
 
 _PAYLOAD_DECODER = msgspec.msgpack.Decoder(DemandPayload)

@@ -24,13 +24,17 @@ RELEASE_TRIALS = (0.0, 4.0, 12.0)  # After a pulse. Later readings add little to
 # Scores from which a step that may reach `min_effect` needs another look. Normal noise gives a washout such
 # a fall, or a pulse such a rise, about once in 40.
 MIN_FALL_SCORE, MIN_RISE_SCORE = 3.2, 2.5
+STATED_MISS_SHARE = 0.5  # A verdict states the smaller of the bounds on the fall and on the rise.
 
 
 def _compute_bounds(
-    channel: ChannelState, scores: Sequence[float], information: Sequence[float]
+    channel: ChannelState,
+    scores: Sequence[float],
+    information: Sequence[float],
+    miss_share: float = STATED_MISS_SHARE,
 ) -> list[float]:
     """Return the sizes that are excluded. Each estimate is its score over its information."""
-    margin = compute_first_margin(1 - channel.settings.detection_probability)
+    margin = compute_first_margin(miss_share * (1 - channel.settings.detection_probability))
     return [(abs(x) + margin * math.sqrt(y)) / y for x, y in zip(scores, information, strict=True)]
 
 
@@ -40,7 +44,7 @@ def _mark_steps(
     """On a coarse sensor, any drift across a quantum is a step, so only the fit's level shifts count."""
     min_effect = math.inf if channel.model.sensor.is_coarse else channel.min_effect
     return [
-        x * x > min_score**2 * y and _compute_bounds(channel, [x], [y])[0] > min_effect
+        x * x > min_score**2 * y and _compute_bounds(channel, [x], [y], 1.0)[0] > min_effect
         for x, y in zip(scores, information, strict=True)
     ]
 

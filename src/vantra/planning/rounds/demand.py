@@ -84,6 +84,7 @@ class Requests(NamedTuple):
     is_returning: NDArray[np.bool_]  # See `DemandPayload.returning_suspects`.
     is_paired: NDArray[np.bool_]  # See `DemandPayload.paired_trains`.
     is_aligned: NDArray[np.bool_]  # It `holds_relays`, except for the loops that can align their trials.
+    reference_cells: IntArray  # If not 0, the receiver holds only for this last part of the washout.
 
     @property
     def probe_keys(self) -> IntArray:
@@ -260,6 +261,7 @@ class RoundDemand:
         indexes, encoded_payloads, channel_parts, neighbor_parts, row_counts = [], [], [], [], []
         is_carried = np.zeros(len(fleet.senders.values), bool)  # By pair.
         self._washout_cells = np.zeros((len(fleet.senders.values), 2), np.int32)  # By pair: screening, train.
+        self._reference_cells = np.zeros(len(fleet.senders.values), np.int16)  # By pair.
         self._priorities = np.full(len(fleet.senders.values), UNMAPPED_PRIORITY, np.int32)  # By pair.
         self._is_exposed, self._may_borrow, self._is_returning, self._is_paired = np.zeros(
             (4, len(fleet.senders.values)), bool
@@ -285,6 +287,9 @@ class RoundDemand:
                         cells = min(math.ceil(seconds / fleet.cell_seconds), MAX_CELLS)
                         key = fleet.senders.offsets[index] + sender, int(is_train)
                         self._washout_cells[key] = max(self._washout_cells[key], cells)
+                    for sender, seconds in payload.washout_references:
+                        cells = min(math.ceil(seconds / fleet.cell_seconds), MAX_ROUND_CELLS)
+                        self._reference_cells[fleet.senders.offsets[index] + sender] = cells
                     if summary.pair_priorities:
                         self._priorities[slice(*fleet.senders.offsets[index : index + 2])] = (
                             summary.pair_priorities
@@ -325,6 +330,17 @@ class RoundDemand:
             for column, values in zip(columns, requests, strict=True):
                 column[start:end] = np.asarray(values)
         self.requests = Requests._make(column[:end] for column in columns)
+        self._share_washouts()
+
+    def _share_washouts(self) -> None:
+        """Let a receiver hold for a whole washout if the reverse pair is open, which then has one too."""
+        requests, loop_count = self.requests, len(self._fleet.loop_ids)
+        rows = np.flatnonzero(requests.reference_cells)
+        is_sender = np.bincount(requests.senders[rows], minlength=loop_count) > 0
+        others = np.flatnonzero(is_sender[requests.receivers])
+        keys = requests.senders[rows].astype(np.int64) * loop_count + requests.receivers[rows]
+        reverse_keys = requests.receivers[others].astype(np.int64) * loop_count + requests.senders[others]
+        requests.reference_cells[rows[np.isin(keys, reverse_keys)]] = 0
 
     def _read_table(
         self, loops: IntArray, parts: list[bytes], dtype: np.dtype[np.void]
@@ -419,6 +435,7 @@ class RoundDemand:
             (counts > 0) & self._is_returning[pairs],
             (counts > 0) & self._is_paired[pairs],
             np.zeros(len(rows), bool),
+            (counts == 0) * self._reference_cells[pairs],
         )
 
     def _compute_washout_limits(

@@ -6,7 +6,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from vantra.experiment.demand import compute_reference_cells
-from vantra.planning.rounds.arrays import IntArray, gather_rows, reduce_groups, round_nearest, round_up
+from vantra.planning.rounds.arrays import (
+    IntArray,
+    RaggedArray,
+    compute_offsets,
+    gather_rows,
+    reduce_groups,
+    round_nearest,
+    round_up,
+)
 from vantra.planning.rounds.demand import Requests, RoundDemand
 from vantra.planning.rounds.fleet import FleetArrays
 from vantra.planning.rounds.jobs import Jobs, compute_settling_cells, compute_tail_limits
@@ -17,6 +25,7 @@ LATE_READING_COUNT = 3
 # A sender holds for these fractions of its receivers' references.
 SENDER_LEAD_FRACTION = 1.3
 SENDER_TAIL_FRACTION = 0.35
+MIN_SKIPPED_FRACTION = 0.5  # Of its references. A receiver that would skip less of a washout records it all.
 
 
 class Participants(NamedTuple):
@@ -149,6 +158,23 @@ def _find_sender_rules(requests: Requests, request_jobs: IntArray, job_count: in
     return np.asarray(ranks % (last + 1), np.uint8)
 
 
+def _list_washout_observers(
+    requests: Requests, request_jobs: IntArray, jobs: Jobs, is_shortened: NDArray[np.bool_], leads: IntArray
+) -> RoleParticipants:
+    """Let the receivers that miss the start of a washout hold for `leads` before each job of its sender.
+
+    An earlier pulse that they did not record could have started the response again.
+    """
+    rows, job_offsets = np.flatnonzero(is_shortened), compute_offsets(np.bincount(jobs.senders))
+    owners, observed = gather_rows(
+        RaggedArray(job_offsets, np.arange(len(jobs.senders))), requests.senders[rows]
+    )
+    is_other = observed != request_jobs[rows[owners]]
+    rows, observed = rows[owners[is_other]], observed[is_other]
+    participants = Participants(observed, requests.receivers[rows], leads[rows], np.ones_like(observed))
+    return RoleParticipants(HoldRole.RECEIVER, participants, requests.rule_ids[rows], leads[rows])
+
+
 def list_roles(
     fleet: FleetArrays, demand: RoundDemand, requests: Requests, request_jobs: IntArray, jobs: Jobs
 ) -> list[RoleParticipants]:
@@ -158,6 +184,13 @@ def list_roles(
     extensions = (requests.washout_cells - settling).clip(min=0)
     receivers = _list_receivers(fleet, demand, requests, request_jobs, jobs, settling + extensions)
     is_served = receivers.befores + receivers.afters <= caps[receivers.loops]
+    # The job keeps the span that fits with the whole washout, so that it also fits the round's window.
+    skipped_cells = (extensions - requests.reference_cells) * (requests.reference_cells > 0)
+    skipped_cells *= skipped_cells >= MIN_SKIPPED_FRACTION * requests.reference_cells
+    extensions, receivers = (
+        extensions - skipped_cells,
+        receivers._replace(befores=receivers.befores - skipped_cells),
+    )
     trains = np.flatnonzero(requests.cell_counts)
     owners, required = gather_rows(demand.required_neighbors, requests.channels[trains])
     required_rows = trains[owners]
@@ -184,9 +217,13 @@ def list_roles(
     is_noisy = np.repeat([False, True, False], [len(required), len(noisy), len(relays)])
     sender_rules = _find_sender_rules(requests, request_jobs, len(jobs.senders))
     bystanders = RoleParticipants(HoldRole.BYSTANDER, neighbors, requests.rule_ids[rows], np.zeros_like(rows))
+    observers = _list_washout_observers(
+        requests, request_jobs, jobs, (skipped_cells > 0) & is_served, settling + extensions // 2
+    )
     roles = [
         (RoleParticipants(HoldRole.SENDER, senders, sender_rules, washouts[jobs.senders]), is_feasible),
         (RoleParticipants(HoldRole.RECEIVER, receivers, requests.rule_ids, settling + extensions), is_served),
+        (observers, is_feasible[observers.participants.jobs]),
         (bystanders._replace(role=HoldRole.NOISY_NEIGHBOR), is_held & is_noisy),
         (bystanders, is_held & ~is_noisy),
     ]
