@@ -112,7 +112,7 @@ A waiting request takes the first connection that becomes free. With a limit of 
 
 ## The load per worker of 40,000 loops
 
-[docs/scale.md](../docs/scale.md#the-load-per-worker-of-40000-loops) has the options. A worker's two reads of the map's heads could start together and block the next for 30 ms,
+[docs/scale.md](one-planner-figures.md#the-load-per-worker-of-40000-loops) has the options. A worker's two reads of the map's heads could start together and block the next for 30 ms,
 which was most of a read's p99. They now start 15 ms apart. The versions ran alternately, and also differ in their stored records and compactions.
 The first run of 8e78773 exceeded its timeout of 370 s while other guests took the machine's time.
 

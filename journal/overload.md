@@ -136,7 +136,7 @@ Workers grew from 1.7 GB a node to between 3.5 and 5.6, for [reasons found later
 
 40,000 loops and five nodes at speed 40 overloaded 32 cores and one disk: the first two rounds voided 89% and 92%.
 
-The [run of 20,000 loops](../docs/scale.md#a-sweep-of-20000-loops) had the same load per worker. Simulations ran beside it, so its scheduling groups got nice values of -13 (nodes) and
+The [run of 20,000 loops](one-planner-figures.md#a-sweep-of-20000-loops) had the same load per worker. Simulations ran beside it, so its scheduling groups got nice values of -13 (nodes) and
 -20 (load). From round 7 the load was pinned to the 12 cores that no node used. In rounds 4 to 6 the analysis processes could use those cores too, which gained nothing.
 
 The whole machine stalled for 28 s during round 11, which voided 5.5%, and later for 26 and 90 s, when one read took 48 s. etcd's peak of 30 KB a loop followed the first stall; its other peaks were at most 24.
