@@ -9,7 +9,7 @@ are its additional white variance, the variance of a level shift before it, and 
 
 import numpy as np
 
-from vantra.experiment.compilation import borrow_arrays, compile_kernel, compile_subroutine
+from vantra.experiment.compilation import compile_kernel
 from vantra.experiment.lag import FloatArray
 
 WHITE, WALK, CORRELATED, CORRELATION_TRIALS, PEAK, PEAK_FREQUENCY, PEAK_TRIALS, EXPOSURE_TRIALS = range(8)
@@ -19,7 +19,7 @@ FREE_VARIANCE = 1e9
 MEDIAN_DEVIATION = 0.6745  # Of a standard normal variable.
 
 
-@compile_subroutine
+@compile_kernel
 def _transform_covariance(matrix: FloatArray, row: FloatArray, size: int, sine: float) -> None:
     for state in range(size):
         matrix[1, state] *= row[0]
@@ -41,11 +41,11 @@ def _transform_covariance(matrix: FloatArray, row: FloatArray, size: int, sine: 
             )
 
 
-@compile_subroutine
-def _fill_filter(
-    rows: FloatArray, trials: FloatArray, spectrum: FloatArray, extras: FloatArray, size: int
-) -> None:
-    covariance, last_step = np.zeros((5, 5)), -1.0
+@compile_kernel
+def build_filter(trials: FloatArray, spectrum: FloatArray, extras: FloatArray) -> FloatArray:
+    """Return, per reading: 4 transition coefficients, 5 gains, and 1 / the innovation's deviation."""
+    rows, covariance = np.zeros((len(trials), 10)), np.zeros((5, 5))
+    size, last_step = 5 if spectrum[PEAK] else 3, -1.0
     for index in range(len(trials)):
         row, step = rows[index], trials[index] - trials[index - 1] if index else 0.0
         if abs(step - last_step) < 0.01:
@@ -76,16 +76,6 @@ def _fill_filter(
         for state in range(size):
             row[4 + state] *= precision
         row[9] = np.sqrt(precision)
-
-
-@compile_kernel
-def build_filter(trials: FloatArray, spectrum: FloatArray, extras: FloatArray) -> FloatArray:
-    """Return, per reading: 4 transition coefficients, 5 gains, and 1 / the innovation's deviation."""
-    rows = np.zeros((len(trials), 10))
-    if spectrum[PEAK]:  # With a constant number of states, the compiler unrolls the loops.
-        _fill_filter(borrow_arrays(rows), trials, spectrum, extras, 5)
-    else:
-        _fill_filter(borrow_arrays(rows), trials, spectrum, extras, 3)
     return rows
 
 
