@@ -140,6 +140,17 @@ def test_no_rule_changes_its_arguments(monkeypatch):
     assert called_rules == rules
 
 
+def test_copy_for_a_rule_cannot_change_its_channel():
+    channel, hold = build_channel(), Hold()
+    hold.is_cleared(channel, 10 * hold.compute_response() + hold.draw_noise(0))
+    expected, other = describe_arguments(channel), channel.copy_state()
+    other.model.noise.unit = other.model.sensor.quantum = other.model.neighbors[0].size = -1.0
+    other.model.segments[0].looks = b""
+    with pytest.raises(ValueError, match="read-only"):
+        other.discard_segments()
+    assert describe_arguments(channel) == expected
+
+
 def describe_arguments(value):
     """Return a copy that compares by value."""
     if isinstance(value, np.ndarray):

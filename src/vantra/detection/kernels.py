@@ -37,7 +37,7 @@ def compile_detector() -> None:
         fit.fit_exposure()
         readings = StackedReadings([fit])
         fit_curves(readings, {}, {log.key: survey_logs(readings, {log.key: model.own_lag})[log.key][1]})
-        measure_spreads(fit, 1.0)
+        measure_spreads(fit, 1.0, np.arange(1))
         score_noise(fit.trials, fit.residuals, model.spectrum[None], fit.extras, np.ones(1))
         is_jump = mark_jumps(design.times, fit.residuals, design.added_variances, 1.0, 1.0)
         estimate_background([Events(segment, design.times, is_jump)], 0, model.own_lag, 1.0)

@@ -42,6 +42,7 @@ class Ledger:
         list_factors = functools.cache(
             lambda x: () if pairs[x].has_left else list_probe_factors(topology.loops[pairs[x].sender])
         )
+        self.compute_ramp_seconds = functools.cache(lambda x: topology.loops[x].compute_ramp_seconds())
         # False for evidence without channels or of another fleet version, which `open_pairs` converts.
         self.is_current = [x.id for x in self.evidence.channels] == [x.id for x in self.loop.channels]
         self.is_current &= all(x in topology.loops for x in self.list_senders())

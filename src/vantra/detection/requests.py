@@ -67,6 +67,7 @@ MAX_ADDED_REFERENCE_COUNT = (
     4  # Readings before a hold's first pulse, one for each experiment without a phase.
 )
 MAX_CELLS = np.iinfo(np.uint16).max
+_LOOK_CELLS = np.array([1.5 * PULSE_CELLS + 1, 2.0 * PULSE_CELLS])  # A pulse with its references.
 
 
 def _describe_sampling(channel: ChannelState) -> tuple[FloatArray, Sampling, float]:
@@ -98,7 +99,7 @@ def update_gains(channel: ChannelState) -> NDArray[np.float16]:
 
 def _compute_gain_rate(channel: ChannelState) -> float:
     """Return the squared deflection per second of the receiver's hold, at the best pulse width."""
-    rates = update_gains(channel)[0] / np.array([1.5 * PULSE_CELLS + 1, 2.0 * PULSE_CELLS])
+    rates = update_gains(channel)[0].astype(float) / _LOOK_CELLS
     return float(rates.max()) / channel.settings.trial_seconds
 
 

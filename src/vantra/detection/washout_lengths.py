@@ -33,7 +33,7 @@ MAX_CALM_UNIT_RATIO = 2.0  # Of the noise unit to the noise between spikes, on a
 def evaluate_release(ledger: Ledger, index: int, sender: int) -> dict[int, RuleResult]:
     """Return the results of the release rule for `sender` on the channel at `index`."""
     washout = ledger.pairs[sender].washouts.get(index, Washout())
-    return release.evaluate_rule(ledger.channels[index], washout, sender)
+    return release.evaluate_rule(ledger.channels[index].copy_state(), washout, sender)
 
 
 def mark_masked_tests(ledger: Ledger, index: int, sender: int) -> NDArray[np.bool_]:
@@ -51,9 +51,8 @@ def _compute_washout_range(ledger: Ledger, index: int, sender: int) -> tuple[flo
     cap_seconds = min(channel.max_hold_seconds, loop.get_max_hold_seconds(settings))
     trial_seconds = max(channel.period_seconds, loop.get_trial_seconds(settings))
     # Taking over from the tuner and handing back take a phase each, at the slower loop's pace.
-    own_phase, phase = (
-        trial_seconds + x.compute_ramp_seconds() + x.min_dwell_seconds for x in (ledger.loop, loop)
-    )
+    own_phase = trial_seconds + ledger.compute_ramp_seconds(ledger.loop.id) + ledger.loop.min_dwell_seconds
+    phase = trial_seconds + ledger.compute_ramp_seconds(loop.id) + loop.min_dwell_seconds
     reserved_seconds = MIN_PHASE_COUNT * phase + 2 * max(own_phase, phase) + SPARE_TRIAL_COUNT * trial_seconds
     limit = max(PLANNED_CAP_FRACTION * cap_seconds - reserved_seconds, 0.0)
     margin = SETTLED_COUNT * channel.period_seconds

@@ -102,9 +102,9 @@ def _mark_spread_changes(channel: ChannelState, fit: SegmentFit) -> NDArray[np.b
     """
     indexes, is_found = channel.find_tests(fit.design.looks)
     is_spread = is_found & channel.mark_uncleared(channel.planned_ranges)[indexes]
-    if is_spread.any():
+    if len(looks := is_spread.nonzero()[0]):
         # A single spike of heavy-tailed noise rarely gains this much.
-        is_spread &= measure_spreads(fit, channel.quiet_scale)[:, 0] > VISIBLE_SCORE**2 / 2
+        is_spread[looks] = measure_spreads(fit, channel.quiet_scale, looks)[:, 0] > VISIBLE_SCORE**2 / 2
     is_pushed = fit.design.own_lag_responses @ is_spread > NEUTRAL_FRACTION
     return np.asarray(is_pushed[1:] | is_pushed[:-1])
 
@@ -120,8 +120,10 @@ def _compute_activity(channel: ChannelState, fit: SegmentFit) -> FloatArray:
         size = neighbor.largest_size / design.scale
         size = min(size, 2 * MAX_EXACT_ACTIVITY) if sender in subtracted else size
         rows += [(-math.inf, start, size), (end, math.inf, size)]
-    responses = np.abs(design.columns[:, design.is_curve_error]).max(axis=1, initial=0.0)
-    activities = np.maximum(responses, np.roll(responses, 1))
+    activities = np.zeros(len(design.times))
+    if np.count_nonzero(design.is_curve_error):
+        responses = np.abs(design.columns[:, design.is_curve_error]).max(axis=1)
+        activities = np.maximum(responses, np.roll(responses, 1))
     if rows := [row for row in rows if row[2] > MAX_EXACT_ACTIVITY]:
         starts, ends, heights = np.array(rows).T[..., None]
         # The lag may be twice as long as it seems.
@@ -137,10 +139,12 @@ def _mark_outlying_misfits(fit: SegmentFit, activities: FloatArray, max_scale: f
     They lie beside a far larger response or a mistimed subtracted step, or at both edges of one pulse. The
     fit can take equal responses to consecutive pulses for a level shift, with a spike in each gap.
     """
-    differences, steps = np.diff([fit.residuals, fit.design.subtracted])
+    differences = fit.residuals[1:] - fit.residuals[:-1]
     changes = np.abs(differences)
     deviation = min(compute_median(changes) / MEDIAN_DEVIATION, math.sqrt(2) * max_scale / fit.design.scale)
-    is_outlying = changes > OUTLIER_SCORE * deviation
+    if not np.count_nonzero(is_outlying := changes > OUTLIER_SCORE * deviation):
+        return np.asarray(is_outlying)
+    steps = np.diff(fit.design.subtracted)
     limits = np.maximum(3 * maximum_filter1d(np.abs(steps), 3), MAX_MISFIT_FRACTION * activities)
     is_explained = changes < limits
     edges = (fit.design.times.searchsorted(fit.design.pulses[:, 1:3]) - 1).clip(0, len(changes) - 1)
@@ -289,8 +293,8 @@ def _collect_differences(
         hidden = _compute_hidden_variances(fit, variances, bounds)[1:]
         indexes = np.arange(len(hidden)) + index_offset
         index_offset += len(residuals)
-        rows = np.diff(residuals), hidden, indexes, activities, _compute_edge_activity(fit)[1:]
-        changes.append(np.array(rows, float)[:, is_usable])
+        rows = residuals[1:] - residuals[:-1], hidden, indexes, activities, _compute_edge_activity(fit)[1:]
+        changes.append(np.array(rows, float).compress(is_usable, axis=1))
         is_quiet &= not is_unverified_lattice(channel, fit.segment)
         marks.append((is_quiet[:, 1:] & is_quiet[:, :-1])[:, is_usable])
         if channel.model.sensor.quantum:

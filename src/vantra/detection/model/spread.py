@@ -63,8 +63,8 @@ def _measure_reference(fit: SegmentFit, squares: FloatArray, look: int) -> float
     return float(np.sort(squares[nearest])[(len(nearest) - 1) // 2]) / MEDIAN_DEVIATION**2
 
 
-def measure_spreads(fit: SegmentFit, unit: float, looks: IndexArray | None = None) -> FloatArray:
-    """Return four sums for each of `looks`, by default for all.
+def measure_spreads(fit: SegmentFit, unit: float, looks: IndexArray) -> FloatArray:
+    """Return four sums for each of `looks`.
 
     They are the log-likelihood ratio of the rise that must be found, the excess squared changes, their
     weight, and the log-likelihood ratio of a smaller rise, which a noise unit that is too large would hide.
@@ -76,7 +76,6 @@ def measure_spreads(fit: SegmentFit, unit: float, looks: IndexArray | None = Non
     responses = design.own_lag_responses
     if design.added_variances.max() > 1:
         responses = np.ascontiguousarray(responses * ~design.mark_other_spreads(responses.T).T)
-    looks = np.arange(len(design.looks)) if looks is None else looks
     constants = float(fit.model.min_effect), min(MIN_RESPONSE_RATE + 2 * fit.model.disturbance_rate, 0.5)
     sums = _score_changes(squares, responses, looks, variance, *constants)
     for row in [index for index, x in enumerate(sums.tolist()) if x[0] > 0 or x[3] > 0]:
