@@ -54,7 +54,7 @@ async def run_rounds(deployment, requests, puts, analysis_count):
     return count_events("observations_analyzed"), count_events("leases_granted")
 
 
-async def run_readers(deployment, requests, reader_count):
+async def run_readers(deployment, requests, reader_count, is_overloaded):
     """Return the number of queries in `READ_SECONDS`. Each reader stays on one node."""
     await deployment.start_cluster()
     loop_ids, rng, queries = list(deployment.loops), random.Random(0), Counter()
@@ -65,6 +65,8 @@ async def run_readers(deployment, requests, reader_count):
             await deployment.send_request(node, lambda x: x.maps.get_loop_couplings(rng.choice(loop_ids)))
             queries[node.id] += 1
 
+    for node in deployment.nodes if is_overloaded else ():
+        node.coordinator.statistics.critical_grant_time = deployment.event_loop.now
     requests.clear()
     tasks = [asyncio.create_task(read_loops(rng.choice(deployment.nodes))) for _ in range(reader_count)]
     await asyncio.sleep(READ_SECONDS)
@@ -80,6 +82,7 @@ def main() -> None:
     parser.add_argument("--groups", type=int, default=4)
     parser.add_argument("--rounds", type=int, default=2)
     parser.add_argument("--readers", type=int, default=0, help="Count per query instead, without a sweep.")
+    parser.add_argument("--overloaded", action="store_true", help="Read as after late grants.")
     parser.add_argument("--seed", type=int, default=4301)
     arguments = parser.parse_args()
     scenario = generate_scenario(GeneratorOptions(loop_count=arguments.loops, seed=arguments.seed))
@@ -94,7 +97,9 @@ def main() -> None:
     count_requests(deployment.store.data, requests, puts)
     target_count = 0.9 * arguments.rounds * arguments.loops
     if arguments.readers:
-        count = run_strictly(deployment.event_loop, run_readers(deployment, requests, arguments.readers))
+        count = run_strictly(
+            deployment.event_loop, run_readers(deployment, requests, arguments.readers, arguments.overloaded)
+        )
         print(f"{count} queries in {READ_SECONDS} s")
         puts.clear()
     else:

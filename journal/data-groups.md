@@ -61,6 +61,9 @@ With a hash, a loop's neighbours are in all groups, so groups alone made reads w
 | **Four groups, one node reads for all** | **0.08** | **0.39** |
 
 The relay costs one request to a peer, and 12 ms in the mean. A real node has up to four workers that serve it, so a store gets up to four times that share, and at most 270 requests a second.
+On separate machines it cost more. With 150,000 loops in real time on eight nodes and one group, a read took 42 to 75 ms in the median and 114 to 250 ms at p99, against 22 and 79 ms on one etcd.
+Both workers' event loops are busy with keepalives, and both wait for a batch. In real time the stores have capacity to spare, so **a worker now uses the relay only for 2 minutes after a critical grant**.
+
 We rejected a copy of the couplings in the control etcd, which would be a second write for each coupled save and could lag a pair's read. Answering from the mirror without a read would break P4.
 
 A snapshot has a revision for each store. A first version used 0 for a group without couplings, which means "current", so a cursor's second page could show later couplings.
@@ -75,6 +78,22 @@ and the detector raised an error on a state with a sender that the fleet no long
 
 We rejected taking the fleet's head from the watch. The analysis must see a loop that joined during the hold, and a watch can stall.
 
+## The leases' entries
+
+With 40,000 loops at speed 40 and two groups, the control etcd still committed 1,000 entries a second at 130 grants. We let renewals and senders' holds wait for the next release and join its transaction ([diff](data-groups-deferred-writes.diff)).
+The simulation had one round of 2,000 loops on three workers, with all batch intervals 40 times as long:
+
+| control requests for each analysis | grants and releases | renewals and holds alone | all |
+| --- | --- | --- | --- |
+| **Unchanged** | 0.73 | 0.17 | 1.33 |
+| Renewals join releases | 0.73 | 0.17 | 1.33 |
+| Holds too | 0.73 | 0.32 | 1.47 |
+| Holds too, without a second write of a waiting hold | 0.73 | 0.15 | 1.31 |
+
+Those writes were already merged well, so the gain is 2%, and it shortens a renewal's margin. We dropped it. Grants and releases are the floor, at 1.9 entries for each lease.
+Merged grants would share a token, and a release that waits for others keeps its locks from the next sender, who asks 0.3 trials later. We built neither.
+With groups, a worker checks the epoch every 10 s instead of every second, which saves 90 entries a second on 100 processes.
+
 ## The workers' CPU time
 
 The workers took 47 ms for each analysis on twenty nodes, and 20 ms on five. Both are 1.6 cores of a node: 35 and 78 analyses a second. Each node had 8,000 agents in both runs.
@@ -82,6 +101,6 @@ So that time is for the agents, and does not grow with the cluster. It only look
 
 ## What remains
 
-- Leases are the control etcd's limit: three writes for each, and 1.4 for each analysis. The sender's hold could move to a group, which would remove a third of them.
+- Leases are the control etcd's limit. A grant and a release are one entry each, and an analysis comes with 0.4 leases.
 - Diagnoses, the ledger and the fleet stay in the control etcd.
 - No data moves online between groups.

@@ -187,7 +187,7 @@ def test_cancellation_frees_space_in_a_full_group(harness):
         assert list((await harness.read_reasons()).values()) == [UndecidedReason.SWEEP_CANCELLED] * 6
 
 
-def test_one_node_reads_the_heads_for_all_until_it_fails(harness, monkeypatch):
+def test_after_critical_grants_one_node_reads_the_heads_for_all_until_it_fails(harness, monkeypatch):
     get_many, reader_names = StoreClient.get_many, []
 
     async def record_read(client, keys, *, revision=0):
@@ -196,6 +196,10 @@ def test_one_node_reads_the_heads_for_all_until_it_fails(harness, monkeypatch):
         return await get_many(client, keys, revision=revision)
 
     monkeypatch.setattr(StoreClient, "get_many", record_read)
+
+    def record_critical_grants():
+        for node in harness.nodes:
+            node.coordinator.leases._record_grant(seconds=10.0)
 
     async def read_couplings(nodes):
         reader_names.clear()
@@ -208,10 +212,14 @@ def test_one_node_reads_the_heads_for_all_until_it_fails(harness, monkeypatch):
     @harness.run_script
     async def run_test():
         await harness.finish_sweep()
+        assert len(await read_couplings(harness.nodes)) == 3
+        record_critical_grants()
         [relay_name] = await read_couplings(harness.nodes)
         await harness.start_fault("pause", "coordinator", relay_name)
         others, started_at = [x for x in harness.nodes if x.id != relay_name], harness.event_loop.now
         assert await read_couplings(others) == {x.id for x in others}
         assert harness.event_loop.now - started_at < BYPASS_SECONDS
         await asyncio.sleep(HOUR)
+        assert len(await read_couplings(others)) == 2
+        record_critical_grants()
         assert len(await read_couplings(others)) == 1

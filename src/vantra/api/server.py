@@ -50,7 +50,11 @@ from vantra.coordinator.analysis.process import PROCESSES_PER_WORKER, AnalysisPr
 from vantra.coordinator.child_process import hide_main_module
 from vantra.coordinator.maps.loop_activity import LoopActivity
 from vantra.coordinator.membership.election import CoordinatorRole
-from vantra.coordinator.membership.epochs import wait_for_complete_store, wait_for_next_epoch
+from vantra.coordinator.membership.epochs import (
+    EPOCH_CHECK_SECONDS,
+    wait_for_complete_store,
+    wait_for_next_epoch,
+)
 from vantra.coordinator.membership.wall_clock_vote import WallClockVote
 from vantra.coordinator.node import Coordinator
 from vantra.coordinator.safety.stop_storage import DirectoryStopStorage
@@ -70,6 +74,7 @@ logger = logging.getLogger("vantra.api.server")
 SHUTDOWN_TIMEOUT_SECONDS = 1.5
 # Bounds how long a planning or parsing thread delays each turn of the event loop.
 THREAD_SWITCH_SECONDS = 0.0005
+GROUPED_EPOCH_CHECK_SECONDS = 10.0
 ITEM_STORE_FILE = "evidence/items.sqlite"
 UNDO_LOG_FILE = "snapshots/undo-log.sqlite"
 JOINED_NODES_FILE = "joined-nodes.json"
@@ -236,7 +241,9 @@ async def _run_worker(settings: ServerSettings) -> None:
             should_exit.set()
 
     async def monitor_epoch() -> None:
-        await wait_for_next_epoch(store)  # An existing etcd keeps its cluster id.
+        """An existing etcd keeps its cluster id. It cannot have data groups, so a rare check serves those."""
+        seconds = GROUPED_EPOCH_CHECK_SECONDS if settings.data_group_endpoints else EPOCH_CHECK_SECONDS
+        await wait_for_next_epoch(store, seconds)
         exit_after_restore()
 
     async def monitor_cluster_id() -> None:

@@ -174,7 +174,7 @@ class Coordinator:
             run_blocking,
             lambda topology: self.stops.list_stopped_resources(topology),
         )
-        self.snapshots = MapSnapshots(store, self.fleets, run_blocking, undo_log, peers)
+        self.snapshots = MapSnapshots(store, self.fleets, run_blocking, undo_log, peers, self.statistics)
         self._undo_recorder = UndoRecorder(store, undo_log, run_blocking) if undo_log else None
         self.maps = MapReader(store, self.fleets, self.snapshots, run_blocking)
         self.diagnoses = DiagnosisService(

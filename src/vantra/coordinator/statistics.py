@@ -1,5 +1,6 @@
 """Counters and latency samples of one coordinator process."""
 
+import math
 from collections import Counter
 
 from vantra.coordinator.tasks import Observable
@@ -19,6 +20,7 @@ class Statistics(Observable[[str, float]]):
         self.counters: Counter[str] = Counter()
         self.slow_grant_count = 0
         self.critical_grant_count = 0  # Grants that used so much of their window that others may be late.
+        self.critical_grant_time = -math.inf  # Of the last one, in event-loop time.
 
     def record_latency(self, name: str, seconds: float) -> None:
         self.slow_grant_count += name == LEASE_GRANT and seconds > SLOW_GRANT_SECONDS

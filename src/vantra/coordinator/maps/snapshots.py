@@ -14,6 +14,7 @@ from vantra.coordinator.maps.index import CouplingIndex
 from vantra.coordinator.maps.live_couplings import LiveCouplings
 from vantra.coordinator.membership.epochs import EpochCache
 from vantra.coordinator.replication.peers import Peers
+from vantra.coordinator.statistics import Statistics
 from vantra.coordinator.tasks import RunBlocking
 from vantra.protocol.sweeps import Sweep
 from vantra.protocol.verdicts import Verdict
@@ -118,11 +119,13 @@ class MapSnapshots:
         run_blocking: RunBlocking,
         undo_log: UndoLog | None = None,
         peers: Peers | None = None,
+        statistics: Statistics | None = None,
     ) -> None:
         control, *groups = list_stores(store)
         self.heads = HeadReader(control)
         self._group_heads = list(map(HeadReader, groups))
-        self._relay = HeadRelay(peers, [self.heads, *self._group_heads]) if peers and groups else None
+        readers = [self.heads, *self._group_heads]
+        self._relay = HeadRelay(peers, readers, statistics) if peers and statistics and groups else None
         self._store = store
         self._fleets = fleets
         self._run_blocking = run_blocking
@@ -180,7 +183,7 @@ class MapSnapshots:
         store_count = 1 + len(self._group_heads)
         if len(revisions := revisions or (0,) * store_count) != store_count:
             raise CompactedError(f"the cursor has {len(revisions)} revisions, for {store_count} stores")
-        if self._relay and len(indexes) == len(self._group_heads):
+        if self._relay and self._relay.is_needed and len(indexes) == len(self._group_heads):
             heads = await self._relay.read_heads()
         else:
             readers = [self.heads, *(self._group_heads[index] for index in indexes if self._group_heads)]

@@ -24,7 +24,7 @@ async def load_epoch_id(store: Store) -> int:
     return decode_epoch_id(*(entry.value if entry else None for entry in await store.get_many(EPOCH_ID_KEYS)))
 
 
-async def wait_for_next_epoch(store: Store) -> None:
+async def wait_for_next_epoch(store: Store, interval_seconds: float = EPOCH_CHECK_SECONDS) -> None:
     """Return once a restore has replaced the epoch. A watch could not follow that: revisions may restart."""
     first_id = 0
     while True:
@@ -32,7 +32,7 @@ async def wait_for_next_epoch(store: Store) -> None:
             epoch_id = await load_epoch_id(store)
             if (first_id := first_id or epoch_id) and epoch_id not in (0, first_id):
                 return
-        await asyncio.sleep(EPOCH_CHECK_SECONDS)
+        await asyncio.sleep(interval_seconds)
 
 
 async def wait_for_complete_store(store: Store) -> None:

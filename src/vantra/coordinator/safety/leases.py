@@ -393,7 +393,9 @@ class Leases(Observable[[str]]):
         trial_seconds = self._plans.fleets.topology.settings.trial_seconds / self._clock.speed
         self._statistics.record_latency(LEASE_GRANT, seconds)
         self._statistics.counters["leases_granted"] += 1
-        self._statistics.critical_grant_count += seconds > CRITICAL_GRANT_TRIALS * trial_seconds
+        if seconds > CRITICAL_GRANT_TRIALS * trial_seconds:
+            self._statistics.critical_grant_count += 1
+            self._statistics.critical_grant_time = asyncio.get_running_loop().time()
 
     def _merges_updates(self) -> bool:
         return len(self._plans.fleets.topology.loops) >= LARGE_LOOP_COUNT
