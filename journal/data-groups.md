@@ -99,6 +99,9 @@ With groups, a worker checks the epoch every 10 s instead of every second, which
 The workers took 47 ms for each analysis on twenty nodes, and 20 ms on five. Both are 1.6 cores of a node: 35 and 78 analyses a second. Each node had 8,000 agents in both runs.
 So that time is for the agents, and does not grow with the cluster. It only looked so because fewer analyses were saved.
 
+A profile of one worker had 670 agents at speed 15, two groups, and one round with the start of its analyses. Keepalives took 20% of the samples, requests to etcd and peers about 20%,
+an analysis's inputs 6% and the routing to groups under 1%. Half of the first two is the write to the socket. No single change would gain much, so we made none.
+
 ## What remains
 
 - Leases are the control etcd's limit. A grant and a release are one entry each, and an analysis comes with 0.4 leases.
