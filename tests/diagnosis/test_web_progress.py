@@ -54,6 +54,8 @@ async def test_cancelled_diagnosis_has_one_count_of_incomplete_couplings(server,
     await wait_until(is_cancelled)
     main = await open_page(page, server, "operations")
     await expect(main).to_contain_text("Incomplete2Not measured0")
+    await open_route(page, server, "pair?sender=sender&receiver=first")
+    await expect(main).to_contain_text("Incomplete for first, second. The diagnosis was cancelled.")
     for route in ("limits", "harms"):
         await open_route(page, server, route)
         await expect(main).to_contain_text(

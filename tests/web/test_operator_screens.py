@@ -107,3 +107,10 @@ async def test_release_of_one_stop_names_the_other(server, page):
     await expect(page.locator("[data-stop=first]")).to_have_count(0)
     dialog = await open_dialog(page, "Release stop")
     await expect(dialog).to_contain_text("Holds and pushes may start again on chw-0, feed-1.")
+
+
+async def test_header_fits_one_row_of_a_laptop_during_a_sweep(server, page):
+    await server.operator.post("/v1/sweeps", {})
+    await open_page(page, server, "operations")
+    await expect(page.locator("#header")).to_contain_text("Sweep 2 running")
+    assert (await page.locator("#header").bounding_box())["height"] < 70

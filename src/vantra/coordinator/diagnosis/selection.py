@@ -52,7 +52,9 @@ class Couplings:
             name = repr(sender) + ("" if receiver is None else f" -> {get_loop(topology, receiver).id!r}")
             verdicts = [x for x in self.outgoing.get(sender, ()) if receiver in (None, x.receiver)]
             if not verdicts:
-                raise ConflictError(f"the map has no coupling from {name}")
+                raise ConflictError(
+                    f"the map has no coupling from {name}: 'vantra sweep retest' can look for one"
+                )
             if all(needs_retest(self.fleet, verdict) for verdict in verdicts):
                 raise ConflictError(
                     f"{name} was measured before a fleet change or an upgrade: run 'vantra sweep retest'"

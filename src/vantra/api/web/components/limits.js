@@ -6,8 +6,9 @@ import { session } from "../session.js";
 import { createLink, createLoopLink, createNotice, createPairLink, joinNodes } from "./elements.js";
 
 const MAX_LISTED_RECEIVERS = 5;
-// The reasons other than those of undecided pairs.
+// The other reasons read as for undecided pairs.
 const INCOMPLETE_CAUSES = {
+  sweep_cancelled: "The diagnosis was cancelled. Diagnose it again.",
   outdated_agent: "The sender's agent is too old to push at chosen levels.",
   not_sustained: "An earlier release measured it, without a sustained push. Diagnose it again.",
   shortened: "The sustained push was too short to rule out a slow response. Diagnose it again.",
