@@ -42,6 +42,8 @@ def _bound_exploration(channel: ChannelState, fit: SegmentFit, sender: int | Non
     for other, neighbor in channel.model.neighbors.items():
         if other != sender and neighbor.largest_size:
             (start, end), lag = holds.get(other, (0.0, math.inf)), fit.model.get_lag(other)
+            # What its trials have started ends as late as its pulses are released.
+            lag = max([lag, *(x.fall for x in neighbor.shapes.values())], key=lambda x: x.total_seconds)
             # A sender may start its hold a trial late, and its lag may be twice as long as it seems.
             seconds = np.maximum(times - max(start, 0.0) - lag.delay - channel.settings.trial_seconds, 0.0)
             decays = np.exp(-seconds / (2 * lag.time_constant + channel.trial_seconds))
