@@ -28,11 +28,21 @@ Counts are runs on development seeds, with one sender of 10 noise units among 60
 | Sizing the first round by the slowest channel | In generated fleets it took 60 minutes and exceeded hold caps. It follows the fastest now. |
 | Regression on all readings | 72 s of CPU for one ranking. It uses at most 600 now. |
 
+## `no_cause` needs a bound
+
+`no_cause` followed any long search without a suspect. A failed test even helped it, by lowering that sender's prior a thousandfold. On a real cluster, exploring seed 1015 ended so. Its sender adds only 5 noise units
+in its own trials, with a time constant of 30 s. In 59 virtual repetitions, 4 needed 4 or more rounds, but none ended wrongly, so that run's cause is inferred. A slow harm of 9 noise units beside a random walk did reproduce a wrong `no_cause`.
+
+Now the regression computes the odds that any neighbor does a harm of at least a given size, over all features and lags and without that penalty. The smallest size with odds of 1 to 20 is stated, and `no_cause` needs it to be at most 6 noise units.
+Bursts first gave bounds of up to 76 noise units, because they coincide with some neighbor's trials. Fitting more outliers for the bound brought that run to 5.7. The cost is further searches: 4 of 20 runs without a cause held 27 to 40 loop-hours instead of 15, with no train.
+
+Two of three late converged runs had ranked a neighbor first whose hold began 3 trials before the sender's, with a delay. A second suspect with a probability of 0.1 now gets a train in the same round, if the cap leaves room. That gained one of the two.
+
 ## Open
 
-- On a real cluster, exploring seed 1015 ended with a wrong `no_cause`, and converged seed 3010 had not ended after 2 hours. Neither cause is known. Seed 1015 is confirmed in virtual time.
+- On a real cluster, converged seed 3010 had not ended after 2 hours. All 39 virtual repetitions confirmed it, one after 163 minutes. The real runs were not repeated with the bound.
 - On development seeds, nearly all late results had a time constant of 30 s, where adjacent intervals overlap in the response.
 - A finding by holds alone needs two confirming rounds, so about 84 minutes.
 - If a fault voids every train, nothing is confirmed by pushes.
-- A claim cancels the whole overlapping round of a sweep, including its loops on other resources.
+- A claim cancels the whole overlapping round of a sweep, including its loops on other resources. Cancelling only some experiments frees nothing: the round's reservation and its holds cannot shrink, and P5 rests on that reservation.
 - Nothing was timed at 2,000 neighbors, or in a fleet of 40,000 loops.
