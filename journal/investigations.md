@@ -34,7 +34,7 @@ Counts are runs on development seeds, with one sender of 10 noise units among 60
 in its own trials, with a time constant of 30 s. In 59 virtual repetitions, 4 needed 4 or more rounds, but none ended wrongly, so that run's cause is inferred. A slow harm of 9 noise units beside a random walk did reproduce a wrong `no_cause`.
 
 Now the regression computes the odds that any neighbor does a harm of at least a given size, over all features and lags and without that penalty. The smallest size with odds of 1 to 20 is stated, and `no_cause` needs it to be at most 6 noise units.
-Bursts first gave bounds of up to 76 noise units, because they coincide with some neighbor's trials. Fitting more outliers for the bound brought that run to 5.7. The cost is further searches: 5 of 20 runs without a cause needed one or two more, of about 12 held loop-hours each.
+Bursts first gave bounds of up to 76 noise units, because they coincide with some neighbor's trials. Fitting more outliers for the bound brought that run to 5.7. The cost is further searches: 5 of 20 runs without a cause needed one to three more, of about 12 held loop-hours each.
 
 Two of three late converged runs had ranked a neighbor first whose hold began 3 trials before the sender's, with a delay. A second suspect with a probability of 0.1 now gets a train in the same round, if the cap leaves room. That gained one of the two.
 
