@@ -6,8 +6,10 @@ import numpy as np
 import pytest
 
 from tests.detection.physical_plants import STEP_SECONDS, build_sweep
+from tests.detection.synthetic_channel import Hold, build_channel
 from vantra.detection.readings.ramps import RampEvidence, update_ramp_evidence
 from vantra.detection.rules import saturation
+from vantra.detection.rules.interface import Undecidable
 from vantra.protocol.verdicts import DAY_SECONDS, UndecidedReason
 
 SEEDS = range(3)
@@ -66,3 +68,13 @@ def test_gauge_never_stays_at_a_limit(compute_levels):
         times = start + np.arange(0, 900, 15.0)
         evidence = update_ramp_evidence(evidence, times, rng.normal(compute_levels(times)))
         assert not evidence.limit_span or np.diff(evidence.limit_span) <= saturation.MIN_LIMIT_SECONDS
+
+
+@pytest.mark.parametrize(
+    ("failure_count", "raw_bound", "expected"), [(3, 20, True), (2, 20, False), (3, 0, False)]
+)
+def test_sender_that_failed_three_trains_amid_excursions_is_undecidable(failure_count, raw_bound, expected):
+    hold, channel = Hold(width=8), build_channel()
+    assert hold.is_cleared(channel, 0.3 * hold.draw_noise(0))
+    channel.tests[["failure_count", "raw_bound"]] = failure_count, raw_bound
+    assert isinstance(saturation.evaluate_rule(channel, [0]).get(0), Undecidable) == expected

@@ -1,14 +1,19 @@
 """Step tests size the responses that the model misdescribes, and state those of a level as rates."""
 
+import math
+
 import pytest
 
 from tests.detection.physical_plants import Tank, TapChanger, build_sweep
 from tests.detection.response_plant import Response, ResponseSweep
 from vantra.detection import effect_review
 from vantra.detection.effect_review import select_step_tests
-from vantra.detection.evidence import decode_evidence
+from vantra.detection.evidence import Neighbor, RawResponse, decode_evidence
 from vantra.detection.ledger import Ledger
 from vantra.detection.model import step_tests
+from vantra.detection.model.probe_shape import ProbeShape
+from vantra.detection.model.raw_views import RawSize, RawView
+from vantra.experiment.lag import Lag
 from vantra.protocol.verdicts import HOUR_SECONDS
 
 SEEDS = range(3)
@@ -64,3 +69,32 @@ def test_ordinary_couplings_need_no_step_test(monkeypatch):
     responses = [Response("ab", 100), Response("cb", 4), Response("ac", 50, rise=8, fall=8)]
     verdicts = ResponseSweep("abcd", responses, 0).run_to_deadline()
     assert {pair for pair, verdict in verdicts.items() if verdict.coupled} == {"ab", "cb", "ac"}
+
+
+def measure_tank_steps():
+    """Return the channel of "b" once the first probe of "a" has had its step tests."""
+    sweep = build_sweep(Tank(), 0, "abc")
+
+    def get_channel():
+        return Ledger(sweep.topology, sweep.states["b"]).channels[0]
+
+    assert sweep.run_until(lambda: step_tests.measure_step(get_channel(), (0, 0)))
+    return get_channel()
+
+
+@pytest.mark.parametrize("is_paired", [False, True])
+def test_step_tests_wait_for_a_late_release_but_not_for_that_of_a_latch(is_paired):
+    channel = measure_tank_steps()
+    neighbor, view = channel.model.neighbors[0], RawView(math.inf, 1.0, 0.0, 0.0)
+    neighbor.shapes = {0: ProbeShape(Lag(0.0), Lag(0.0, 1500.0))}
+    neighbor.raw_responses = {0: RawResponse(view, 60.0, 1.0, RawSize(60.0, 1.0, 150.0), is_paired)}
+    assert bool(step_tests.measure_step(channel, (0, 0))) == is_paired
+
+
+@pytest.mark.parametrize(("time_constant", "expected_count"), [(30.0, 0), (3000.0, 2)])
+def test_one_step_test_that_moves_a_level_lists_its_effect(time_constant, expected_count, monkeypatch):
+    channel = measure_tank_steps()
+    channel.model.neighbors[0] = Neighbor(Lag(time_constant), step_experiment_limit=1)
+    step = step_tests.StepSize(10.0, 10.0, 1.5, 300.0, 4, None, False)  # Changes of 40, 0, 0 and 0.
+    monkeypatch.setattr(effect_review, "measure_step", lambda *_: step)
+    assert len(effect_review.review_effects(channel, 0, [], 0.0)) == expected_count

@@ -104,13 +104,13 @@ def _is_integrating(channel: ChannelState, is_unsettled: bool, step: StepSize | 
 
 
 def _adopt_step(
-    channel: ChannelState, effect: Effect, step: StepSize, is_integrating: bool, is_latch: bool = False
+    channel: ChannelState, effect: Effect, step: StepSize, is_integrating: bool, has_limit: bool = False
 ) -> Effect | None:
     """Return `effect` with the size of `step`, if that shows one. The size of an unlisted `effect` is 0."""
     # A latch responds in only some pulses, so a listed effect needs less support than a new one.
     min_score = MIN_SUPPORTING_SCORE if effect.effect * step.effect > 0 else VISIBLE_SCORE
     min_size = min_score * step.error
-    if is_latch:  # One pulse that has moved it shows the effect, however many others have not.
+    if has_limit:  # One pulse that has moved a latch or a level shows the effect, even if no other one has.
         min_size = min(min_size, CERTAIN_SCORE * step.neutral_error / math.sqrt(step.pulse_count))
     if abs(step.effect) <= max(min_size, channel.min_effect):
         return None
@@ -151,7 +151,7 @@ def _review_effect(
         has_no_steady_state = is_integrating or is_unsettled or seconds < compute_step_seconds(channel)
         if difference > tolerance or not expected or (is_precise and has_no_steady_state):
             is_latch = any(x.is_paired and x.effect * step.effect < 0 for x in responses.values())
-            return _adopt_step(channel, effect, step, is_integrating, is_latch)
+            return _adopt_step(channel, effect, step, is_integrating, is_latch or is_unsettled)
         is_supported = math.copysign(1.0, expected) * step.effect > MIN_SUPPORTING_SCORE * step.error
         if not is_supported and responses and probe not in responses:
             return None  # Only the model shows it, which the sender's other probe has refuted.

@@ -103,9 +103,10 @@ def count_step_attempts(channel: ChannelState, key: tuple[int, int]) -> int:
 def measure_step(channel: ChannelState, key: tuple[int, int]) -> StepSize | None:
     """Return the response to the sender and probe `key`; None with fewer than two step tests."""
     seconds, rows = compute_step_seconds(channel), []
-    shape = channel.model.neighbors.get(key[0], Neighbor()).shapes.get(key[1])
-    # The sender's trials may have kept a response on until its release.
-    min_lead = max(seconds, shape.fall.delay if shape else 0.0)
+    neighbor = channel.model.neighbors.get(key[0], Neighbor())
+    shape, raw = neighbor.shapes.get(key[1]), neighbor.raw_responses.get(key[1])
+    # The sender's trials may have kept a response on until its release. A latch has none.
+    min_lead = max(seconds, shape.fall.delay if shape and not (raw and raw.is_paired) else 0.0)
     for segment in channel.model.segments:
         start, lead = _find_first_pulse(channel, segment, key)
         if lead >= min_lead:

@@ -12,7 +12,7 @@ import numpy as np
 from scipy.ndimage import median_filter
 from scipy.special import bdtrc
 
-from vantra.detection.channel import STRONG_MULTIPLE, ChannelState
+from vantra.detection.channel import REFUTING_FAILURE_COUNT, STRONG_MULTIPLE, ChannelState
 from vantra.detection.evidence import Segment
 from vantra.detection.model.design import subtract_curves
 from vantra.detection.model.events import list_edges, mark_pulses
@@ -65,6 +65,9 @@ def _find_shifts(channel: ChannelState) -> tuple[list[_Hold], float]:
         lag.delay + TRANSIENT_TIME_CONSTANTS * lag.time_constant + MEDIAN_LENGTH * channel.period_seconds
     )
     for segment, (times, values) in zip(segments, readings, strict=True):
+        if np.abs(values[1:] - values[:-1]).max(initial=0.0) < size / 2:
+            holds.append(_Hold(segment, times, values, np.empty(0)))
+            continue
         levels = median_filter(values, MEDIAN_LENGTH, mode="mirror")
         is_changing = np.abs(np.diff(levels, prepend=levels[0])) > size
         starts = times[1:][is_changing[1:] > is_changing[:-1]]
@@ -133,6 +136,16 @@ def _examine_ramp(channel: ChannelState) -> MeasurementRequest | Undecidable | N
     return MeasurementRequest(RuleId.SATURATION, width_seconds=channel.horizon_seconds)
 
 
+def _list_refuted_senders(channel: ChannelState) -> set[int]:
+    """Return those whose response has shown for three trains, on a channel with excursions.
+
+    The failed trains have discarded its looks, and the excursions that it may have caused inflate the bound.
+    """
+    tests = channel.tests
+    is_refuted = (tests["failure_count"] >= REFUTING_FAILURE_COUNT) & (tests["raw_bound"] > 0)
+    return set(tests["sender"][is_refuted].tolist())
+
+
 def evaluate_rule(fit: ChannelState, history: Collection[int]) -> dict[int, MeasurementRequest | Undecidable]:
     """Return the objections to a clearance of the senders in `history`, by sender."""
     if result := _examine_ramp(fit):
@@ -140,6 +153,7 @@ def evaluate_rule(fit: ChannelState, history: Collection[int]) -> dict[int, Meas
     if not fit.model.segments:
         return {}
     holds, min_size = _find_shifts(fit)
-    if not any(len(x.shift_times) for x in holds):
-        return {}
-    return {x: result for x in history if (result := _examine_shifts(fit, holds, min_size, x))}
+    senders = history if any(len(x.shift_times) for x in holds) else ()
+    results = {x: result for x in senders if (result := _examine_shifts(fit, holds, min_size, x))}
+    refuted = sorted(_list_refuted_senders(fit).intersection(history))
+    return results | dict.fromkeys(refuted, Undecidable(UndecidedReason.IRREGULAR_RESPONSE))
