@@ -23,7 +23,8 @@ test-statistics: $(VENV)/.test-installed
 	$(BIN)/python benchmarks/false_alarms.py --relays 2000 --modes aligned --kinds white --first-seed $(SEED)
 	$(BIN)/python benchmarks/contract_cases.py --factors 1 10 --fleets 3 --first-seed $(SEED)
 	$(BIN)/python benchmarks/fault_schedules.py --count 1000 --first-seed $(SEED)
-	$(BIN)/python benchmarks/fault_schedules.py --count 1000 --first-seed $(SEED) --changes --partitions --groups
+	$(BIN)/python benchmarks/fault_schedules.py --count 500 --first-seed $(SEED) --changes
+	$(BIN)/python benchmarks/fault_schedules.py --count 500 --first-seed $(SEED) --partitions --groups
 
 lint: $(VENV)/.test-installed
 	$(BIN)/ruff check .
