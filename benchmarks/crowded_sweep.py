@@ -12,6 +12,7 @@ from pathlib import Path
 from threadpoolctl import threadpool_limits
 
 from vantra.detection.analysis import analyze_hold, compile_detector
+from vantra.protocol.rounds import Experiment, RoundPlan
 from vantra.protocol.sweeps import DEFAULT_DEADLINE_SECONDS
 from vantra.simulation.ground_truth import compute_true_effects
 from vantra.simulation.ideal_sweep import IdealSweep
@@ -35,6 +36,24 @@ class ParallelSweep(IdealSweep):
                 self.states[state.receiver], self._demands[state.receiver] = state, demand
 
 
+def classify_experiment(experiment: Experiment) -> str:
+    if experiment.train:
+        return "aligned trains" if experiment.aligned_loops else "other trains"
+    return "pulses"
+
+
+def sum_lock_hours(plan: RoundPlan, previous_end: float, gap_seconds: float) -> Counter[str]:
+    """Divide the time since `previous_end`. All senders must share one lock, as with `--single-feed`."""
+    seconds = Counter({"between rounds": plan.start - previous_end})
+    for experiment in (x for x in plan.experiments if not x.slots):
+        seconds[classify_experiment(experiment)] += (
+            experiment.lease_end - experiment.lease_start + gap_seconds
+        )
+    seconds["passes"] = sum(x.end - x.start for x in {x.slots for x in plan.experiments if x.slots})
+    seconds["idle within rounds"] = plan.end - previous_end - seconds.total()
+    return Counter({name: value / 3600 for name, value in seconds.items()})
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scenario_directory", type=Path)
@@ -48,8 +67,9 @@ def main() -> None:
     sweep, truth = ParallelSweep(scenario, arguments.seed), compute_true_effects(scenario)
     sweep.process_count, sweep.can_align = arguments.processes, not arguments.no_alignment
     expected = {pair for pair, x in truth.items() if x.noise_units >= scenario.fleet.settings.min_effect}
-    hours_by_rule = Counter[str]()
+    hours_by_rule, lock_hours = Counter[str](), Counter[str]()
     while (plan := sweep.plan_round()) and plan.end < DEFAULT_DEADLINE_SECONDS:
+        lock_hours.update(sum_lock_hours(plan, sweep.time, scenario.fleet.settings.trial_seconds))
         sweep.analyze_holds(sweep.execute_round(plan))
         hours_by_rule.update({rule: sum(x.values()) / 3600 for rule, x in plan.planned_seconds.items()})
         coupled = {(x.sender, x.receiver) for y in sweep.states.values() for x in y.verdicts if x.coupled}
@@ -61,7 +81,8 @@ def main() -> None:
             f"{sum(bool(x.slots) for x in plan.experiments)} slots",
             flush=True,
         )
-    print({rule: round(hours) for rule, hours in hours_by_rule.most_common()})
+    print("held loop-hours:", {rule: round(hours) for rule, hours in hours_by_rule.most_common()})
+    print("hours of the lock:", {name: round(hours, 1) for name, hours in lock_hours.most_common()})
 
 
 if __name__ == "__main__":

@@ -165,7 +165,8 @@ class Hold(msgspec.Struct, frozen=True, array_like=True):
     loop: str
     start: float
     end: float
-    # Experiments whose trains or slots this loop tests for a coupled verdict, fixed before the draw.
+    # Experiments whose trains or slots this loop tests for a coupled verdict, fixed before the draw,
+    # and those that size a confirmed effect.
     confirmations: tuple[str, ...] = ()
     # Loops whose reported holds the detector needs for those tests.
     required_loops: tuple[str, ...] = ()

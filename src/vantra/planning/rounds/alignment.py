@@ -15,6 +15,7 @@ from vantra.planning.rounds.demand import Requests, RoundDemand
 from vantra.planning.rounds.fleet import FleetArrays
 from vantra.planning.rounds.groups import TRAIN_OVERHEAD_CELLS
 from vantra.planning.rounds.jobs import Jobs, compute_phase_cells
+from vantra.planning.rounds.saturation import mark_held_trains
 from vantra.planning.rounds.schedule import Schedule
 
 # In nats, beyond the logarithm of the level. About 85% of the trains then decide.
@@ -56,7 +57,9 @@ def _count_held_loops(
     fractions = np.where(is_synchronous, SYNCHRONOUS_WAIT_FRACTION, OTHER_WAIT_FRACTION)
     savings, count = (1 - fractions) * demand.can_align, len(requests.senders)
     held_counts = np.bincount(owners, minlength=count).astype(np.float64) + 1
-    required_owners, required = gather_rows(demand.required_neighbors, requests.channels)
+    required_owners, required = demand.list_required_loops(
+        requests._replace(is_aligned=requests.holds_relays)
+    )
     saved = np.bincount(owners, savings[loops], count) - np.bincount(
         required_owners, savings[required], count
     )
@@ -79,6 +82,9 @@ def select_aligned_trains(fleet: FleetArrays, demand: RoundDemand, requests: Req
         reduce_groups(np.maximum, groups, (loops + prices) * (cells + overheads), np.zeros(len(rows)))[groups]
         for loops, cells in ((held_counts, trains.cells), (aligned_counts, counts))
     )
+    # No other job fills a saturated lock while all of its members rest.
+    rest_fraction = fleet.settings.min_rest_seconds / fleet.settings.max_hold_seconds
+    held_costs *= 1 + rest_fraction * mark_held_trains(fleet, trains)
     is_cheaper = (aligned_costs < held_costs) & (aligned_counts < held_counts)
     rows, counts = rows[is_cheaper], counts[is_cheaper]
     columns = {"is_aligned": True, "width_cells": 1, "cell_counts": counts, "cells": counts}

@@ -37,6 +37,7 @@ MAX_HOLD_SLACK_FRACTION = 0.025
 BATCH_SIZE = 500_000  # Bounds the temporary arrays, which take hundreds of bytes per request.
 LATE_FRACTION = 0.75  # Of the time to the deadline; with less left, a sweep starts to hurry.
 LOCK_DUTY_FRACTION = 0.7  # Of the time, for which a lock can be busy. Rests and references take the rest.
+SATURATED_LOCK_PRICE = 30.0  # A cell of a saturated lock costs as much as this many loops holding for it.
 # With more lateness no train waits, so that the couplings are on the map if time runs out.
 MAX_WAITING_LATENESS = 0.45
 # More rounds without a verdict suggest that endless retests keep the trains waiting, so lateness begins.
@@ -85,6 +86,7 @@ class Requests(NamedTuple):
     is_paired: NDArray[np.bool_]  # See `DemandPayload.paired_trains`.
     is_aligned: NDArray[np.bool_]  # It `holds_relays`, except for the loops that can align their trials.
     reference_cells: IntArray  # If not 0, the receiver holds only for this last part of the washout.
+    is_sizing_pulse: NDArray[np.bool_]  # It has replaced a sizing train; see `saturation`.
 
     @property
     def probe_keys(self) -> IntArray:
@@ -135,6 +137,7 @@ class RoundDemand:
         self.hazard_per_cell = request.hazard_per_second * fleet.cell_seconds
         # For which a lock can be busy until the deadline.
         self.remaining_cells = max(LOCK_DUTY_FRACTION * request.remaining_seconds / fleet.cell_seconds, 1.0)
+        self.lock_prices = SATURATED_LOCK_PRICE * fleet.is_saturated  # By sender.
         self._read_constraints(request)
         self._read_payloads(request)
         # By sender, from 0 to 1: how much the sweep's duration matters more than its held time.
@@ -164,6 +167,29 @@ class RoundDemand:
         cells = np.bincount(requests.channels, requests.cells, len(loops))
         restricted.hold_shares = cells / np.bincount(loops, cells + 1e-9)[loops]
         return restricted
+
+    def list_required_loops(self, requests: Requests) -> tuple[IntArray, IntArray]:
+        """Return (request index, loop) for each train and each neighbor that must hold for it.
+
+        An aligned train has its level beside any relay. So on a saturated lock, where many pairs stay open
+        for days, it holds only those required neighbors that show a response or await a first look. So
+        does a sizing pulse, which counts only if it leaves the size unchanged.
+        """
+        trains, loop_count = (
+            np.flatnonzero((requests.cell_counts > 0) | requests.is_sizing_pulse),
+            len(self.can_align),
+        )
+        owners, loops = gather_rows(self.required_neighbors, requests.channels[trains])
+        rows = trains[owners]
+        may_align = requests.is_aligned[rows] & self._fleet.is_saturated[requests.senders[rows]]
+        if not (is_optional := may_align & self.can_align[loops] | requests.is_sizing_pulse[rows]).any():
+            return rows, loops
+        channels, neighbors = gather_rows(self.covariates, np.arange(len(self.channels)))
+        channels = np.append(channels, self.requests.channels[self.requests.is_first])
+        neighbors = np.append(neighbors, self.requests.senders[self.requests.is_first])
+        keys = requests.channels[rows].astype(np.int64) * loop_count + loops
+        is_held = ~is_optional | np.isin(keys, channels * loop_count + neighbors)
+        return rows[is_held], loops[is_held]
 
     def list_possible_relays(self, requests: Requests) -> tuple[IntArray, IntArray]:
         """Return those of `list_bystanders` that hold for their trains."""
@@ -436,6 +462,7 @@ class RoundDemand:
             (counts > 0) & self._is_paired[pairs],
             np.zeros(len(rows), bool),
             (counts == 0) * self._reference_cells[pairs],
+            np.zeros(len(rows), bool),
         )
 
     def _compute_washout_limits(

@@ -15,6 +15,7 @@ from vantra.planning.rounds.arrays import (
 
 # A lock with more members takes most of a week, so its rounds are filled even if loops then hold idly.
 CROWDED_MEMBER_COUNT = 150
+SATURATED_MEMBER_COUNT = 64  # A lock with more has work in every round; see `saturation`.
 
 
 class FleetArrays:
@@ -33,6 +34,10 @@ class FleetArrays:
         self.largest_member_counts = reduce_groups(  # By loop, over its locks.
             np.maximum, members, self.member_counts[member_locks], np.zeros(len(loops), np.int64)
         )
+        # Under a held limit, the loops that may hold set the duration, and a train needs clearances first.
+        saturated_count = SATURATED_MEMBER_COUNT if settings.max_held_fraction >= 1 else np.inf
+        self.is_lock_saturated = self.member_counts > saturated_count
+        self.is_saturated = self.largest_member_counts > saturated_count  # By loop.
         self.members_by_lock = group_values(member_locks, members, len(self.lock_indexes))
         can_push = np.array([bool(loop.parameters) for loop in loops], bool)[members]
         self.senders_by_lock = group_values(member_locks[can_push], members[can_push], len(self.lock_indexes))

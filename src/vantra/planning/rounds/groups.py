@@ -8,6 +8,12 @@ from vantra.planning.rounds.arrays import IntArray, reduce_groups
 from vantra.planning.rounds.demand import MAX_WAITING_LATENESS, PROBE_KEY_COUNT, Requests, RoundDemand
 from vantra.planning.rounds.fleet import FleetArrays
 from vantra.planning.rounds.jobs import compute_lock_loads
+from vantra.planning.rounds.saturation import (
+    MAX_JOINED_FRACTION,
+    add_observers,
+    compute_retest_limits,
+    mark_due_requests,
+)
 
 # At a lateness of 1, a train no longer waits for its channel's screening if it needs at most this fraction of
 # the loops that may hold. Two such trains can run at once.
@@ -56,6 +62,7 @@ def _defer_washouts(demand: RoundDemand, requests: Requests, retest_limits: Floa
 def select_due_requests(fleet: FleetArrays, demand: RoundDemand, requests: Requests) -> Requests:
     """Leave out the trains that will need fewer loops, or be shared by more requests, if they wait."""
     limits = np.maximum(MAX_OPEN_RETESTS, MAX_OPEN_RETEST_FRACTION * np.diff(fleet.senders.offsets))
+    limits = compute_retest_limits(fleet, limits)
     requests = _defer_washouts(demand, requests, limits)
     max_counts = MAX_EARLY_HELD_FRACTION * fleet.held_limit * demand.lateness**2
     trains = np.flatnonzero(requests.cell_counts)
@@ -67,16 +74,16 @@ def select_due_requests(fleet: FleetArrays, demand: RoundDemand, requests: Reque
         max_counts[requests.senders[trains]], MAX_CARRIED_HELD_COUNT * requests.is_carried[trains]
     )
     is_due[trains] = required_counts <= max_counts
-    requests = requests.select_rows(is_due | requests.is_urgent)
+    requests = requests.select_rows(is_due | requests.is_urgent | fleet.is_saturated[requests.senders])
 
     loop_count, is_screening = len(fleet.loop_ids), requests.cell_counts == 0
     has_many_retests = np.bincount(requests.senders, is_screening, loop_count) > limits
     sender_counts = compute_lock_loads(fleet, np.arange(loop_count), has_many_retests.astype(np.int64))
     can_confirm = (sender_counts <= MAX_SCREENING_SENDERS) | (demand.lateness > MAX_WAITING_LATENESS)
-    return requests.select_rows(
-        np.where(has_many_retests[requests.senders], is_screening, can_confirm[requests.senders])
-        | demand.mark_urgent_requests(requests)
-    )
+    is_due = np.where(has_many_retests[requests.senders], is_screening, can_confirm[requests.senders])
+    if (is_saturated := fleet.is_saturated[requests.senders]).any():
+        is_due = np.where(is_saturated, mark_due_requests(fleet, requests, limits), is_due)
+    return add_observers(fleet, requests, is_due | demand.mark_urgent_requests(requests))
 
 
 def _compute_log_needs(demand: RoundDemand, requests: Requests) -> FloatArray:
@@ -161,12 +168,16 @@ def _compute_keys(
     # hold its bystanders for longer.
     has_aligned = (np.bincount(probe_keys, requests.is_aligned) > 0)[probe_keys]
     classes = np.maximum(classes, is_train & has_aligned) * ~requests.is_aligned
-    # A train also serves the retests of its probe, if its cells are wide enough for them.
+    # A train also serves the retests of its probe, if its cells are wide enough for them. On a saturated
+    # lock, it is enough that the whole train is long enough.
     shortest = is_train & (classes == 0)
     widths = reduce_groups(
         np.maximum, probe_keys[shortest], requests.width_cells[shortest], np.full(probe_keys.max() + 1, -1)
     )
-    is_joined = ~is_train & ~is_first_pass & (demand.lag_cells[requests.channels] <= widths[probe_keys])
+    lengths = reduce_groups(np.maximum, probe_keys[shortest], requests.cells[shortest], np.zeros(len(widths)))
+    is_joined = fleet.is_saturated[senders] & (requests.cells <= MAX_JOINED_FRACTION * lengths[probe_keys])
+    is_joined |= demand.lag_cells[requests.channels] <= widths[probe_keys]
+    is_joined &= ~is_train & ~is_first_pass
     # Short experiments pack better, and two long pulses of one sender would hide each other's slow response.
     # Only the partial probes of a first pass, which have the same receivers, share an experiment.
     is_shared = is_first_pass & requests.is_partial

@@ -191,9 +191,7 @@ def list_roles(
         extensions - skipped_cells,
         receivers._replace(befores=receivers.befores - skipped_cells),
     )
-    trains = np.flatnonzero(requests.cell_counts)
-    owners, required = gather_rows(demand.required_neighbors, requests.channels[trains])
-    required_rows = trains[owners]
+    required_rows, required = demand.list_required_loops(requests)
     is_served[required_rows[caps[required] <= lengths[required_rows]]] = False
     is_feasible = _find_feasible_jobs(demand, jobs, request_jobs[is_served])
     is_served &= is_feasible[request_jobs]

@@ -26,6 +26,7 @@ from vantra.planning.rounds.passes import draw_passes, interleave_trains
 from vantra.planning.rounds.problem import build_problem
 from vantra.planning.rounds.rationing import ration_requests
 from vantra.planning.rounds.request import LoopConstraint, RoundRequest
+from vantra.planning.rounds.saturation import batch_held_trains, replace_sizing_trains
 from vantra.planning.rounds.schedule import NO_HOLD, UNSCHEDULED
 from vantra.planning.rounds.search import search_schedule
 from vantra.protocol.rounds import Hold, RoundPlan
@@ -73,7 +74,11 @@ class RoundPlanner:
         requests = select_aligned_trains(
             fleet, demand, lend_budget(fleet, request.false_alarm_funds, requests)
         )
-        jobs, request_jobs = shape_jobs(fleet, demand, requests, group_requests(fleet, demand, requests))
+        requests = batch_held_trains(fleet, demand, requests)
+        keys = group_requests(fleet, demand, requests)
+        requests = replace_sizing_trains(fleet, demand, requests, keys)
+        jobs, request_jobs = shape_jobs(fleet, demand, requests, keys)
+        del keys
         requests = exclude_widened_trains(requests, request_jobs, jobs)
         funds = request.false_alarm_funds
         requests, request_jobs = interleave_trains(fleet, demand, funds, requests, request_jobs, jobs)
@@ -166,12 +171,14 @@ class RoundPlanner:
         loop_ids, (rows, relays) = self._fleet.loop_ids, demand.list_bystanders(requests)
         for receiver, loop in np.column_stack([requests.receivers[rows], relays])[is_held[relays]].tolist():
             required_loops[receiver].add(loop_ids[loop])
-        rows = np.column_stack([requests.receivers, requests.channels, request_jobs])[
-            requests.cell_counts > 0
-        ]
-        for receiver, channel, job in rows.tolist():
+        rows, required = demand.list_required_loops(requests)
+        for receiver, loop in np.column_stack([requests.receivers[rows], required]).tolist():
+            required_loops[receiver].add(loop_ids[loop])
+        is_listed = (requests.cell_counts > 0) | requests.is_sizing_pulse
+        for receiver, job in np.column_stack(
+            [requests.receivers[is_listed], request_jobs[is_listed]]
+        ).tolist():
             confirmations[receiver] = (*confirmations.get(receiver, ()), *experiment_ids[job])
-            required_loops[receiver].update(loop_ids[x] for x in demand.required_neighbors.list_row(channel))
         return confirmations, {receiver: tuple(sorted(x)) for receiver, x in required_loops.items()}
 
 

@@ -81,14 +81,19 @@ def choose_pulses(demand: RoundDemand, requests: Requests, groups: IntArray, lim
     """Return the width and the count of each group's pulses. `limits` lacks the kernel's first column."""
     # A receiver's channels are measured at the same time, so each bears a share of its hold.
     cell_costs = 1 + np.bincount(groups, (demand.hold_shares * IDLE_FACTOR)[requests.channels])
+    # The requests that a pulse leaves open share the lock's time in their next one too.
+    prices = np.zeros(len(limits))
+    prices[groups] = demand.lock_prices[requests.senders]
+    price_shares = prices / np.bincount(groups)
     overheads = OVERHEAD_FACTOR * (demand.settling_cells + 2 * demand.delay_cells + 4 * demand.period_cells)
-    limits, result = np.column_stack([cell_costs, limits]), np.zeros((len(limits), 2), np.int64)
+    limits, result = np.column_stack([cell_costs + prices, limits]), np.zeros((len(limits), 2), np.int64)
     all_offsets, order = group_values(groups, np.arange(len(groups)), len(limits))
     for batch in iterate_row_slices(all_offsets, BATCH_SIZE):
         offsets = all_offsets[batch.start : batch.stop + 1]
         rows = order[offsets[0] : offsets[-1]]
-        costs = RETEST_LOOP_COUNT * requests.cells[rows]
-        needs = np.column_stack([requests.deficits[rows], costs, overheads[requests.channels[rows]]])
+        shares = price_shares[groups[rows]]
+        costs = (RETEST_LOOP_COUNT + shares) * requests.cells[rows]
+        needs = np.column_stack([requests.deficits[rows], costs, overheads[requests.channels[rows]] + shares])
         result[batch] = _choose_pulses(
             offsets - offsets[0], requests.gain_rows[rows], needs, demand.gains, PULSE_CELLS, limits[batch]
         )

@@ -14,6 +14,8 @@ from vantra.protocol.verdicts import SUSPECT_PRIORITY, UNMAPPED_PRIORITY
 # A fraction of the job's held time, plus a term for the busiest locks.
 URGENCY = 0.06
 CRITICAL_URGENCY = 0.6
+# Only other jobs can fill the references of a sizing pulse, so it must not be left for the last rounds.
+SIZING_PRICE_RATIO = 2.5
 # A train that waits may be shared by more suspects.
 TRAIN_URGENCY_RATIO = 0.3
 LATE_URGENCY = 4.0  # At a lateness of 1, for all jobs and again for trains.
@@ -82,6 +84,9 @@ def compute_urgencies(
         progress = _estimate_progress(requests, request_jobs, jobs) * is_late
         urgencies += PROGRESS_URGENCY * scarcity * progress * urgencies[is_late].sum() / progress.sum()
     urgencies += costs * (crowding - 1).clip(min=0)
+    is_sizing = np.bincount(request_jobs, requests.is_sizing_pulse, job_count) > 0
+    prices = demand.lock_prices[jobs.senders] * np.where(is_sizing, SIZING_PRICE_RATIO, 1.0)
+    urgencies += prices * jobs.lengths * (costs > 0)
     is_carried = np.bincount(request_jobs, requests.is_carried, job_count) > 0
     is_contended = (
         compute_lock_loads(fleet, jobs.senders, jobs.lengths) > MIN_CONTENDED_FRACTION * demand.round_cells
