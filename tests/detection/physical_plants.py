@@ -50,13 +50,16 @@ class SlidingMedian:
 
 
 class WrappingCounter:
-    """It counts 5 a second, and 0.2 more under the high push. It wraps every 5 minutes."""
+    """It counts 5 a second, and 0.2 more under the high push. The default wraps every 5 minutes."""
 
     count = 0.0
 
+    def __init__(self, modulus=1500):
+        self.modulus = modulus
+
     def advance(self, sender, receiver, time, rng):
         self.count += STEP_SECONDS * (5 + 0.2 * max(sender, 0)) + rng.gauss(0, 0.8)
-        return self.count % 1500
+        return self.count % self.modulus
 
 
 class WrappingAngle:

@@ -30,6 +30,29 @@ def test_effect_on_a_wrapping_counter_is_a_rate_and_its_uncoupled_sender_is_clea
         assert not verdicts["c", "b"].coupled and bound.ruled_out_effect / bound.horizon_seconds < 0.08, seed
 
 
+@pytest.mark.parametrize("modulus", [190, 165])
+def test_undeclared_counter_that_wraps_within_three_trials_has_its_rate(modulus):
+    for seed in range(2):
+        [effect] = build_sweep(WrappingCounter(modulus), seed).run_rounds(40)["a", "b"].effects
+        error = effect.effect_error * HOUR_SECONDS / effect.horizon_seconds
+        assert effect.rate_per_hour == pytest.approx(0.2 * HOUR_SECONDS, abs=3 * error) and error < 150, seed
+
+
+@pytest.mark.parametrize("modulus", [130, 100])
+def test_undeclared_counter_that_wraps_within_two_trials_is_not_cleared(modulus):
+    sweep = build_sweep(WrappingCounter(modulus), 0)
+    assert ("a", "b") not in sweep.run_rounds(40) and "a" in sweep.states["b"].undecided
+
+
+@pytest.mark.parametrize(
+    "values",
+    [np.resize([0.0, 100.0], 200), np.random.default_rng(0).uniform(0, 100, 200)],
+    ids=["two_levels", "noise"],
+)
+def test_gauge_with_frequent_decreases_is_no_counter(values):
+    assert not update_counter_evidence(CounterEvidence(), values).is_counter
+
+
 def test_declared_gauge_is_never_taken_for_a_counter():
     sweep = build_sweep(WrappingCounter(), 0, kind="gauge")
     sweep.run_rounds(4)

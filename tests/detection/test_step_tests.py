@@ -3,14 +3,16 @@
 import math
 
 import pytest
+from msgspec.structs import replace
 
-from tests.detection.physical_plants import Tank, TapChanger, build_sweep
+from tests.detection.physical_plants import STEP_SECONDS, Tank, TapChanger, build_sweep
 from tests.detection.response_plant import Response, ResponseSweep
 from vantra.detection import effect_review
 from vantra.detection.effect_review import select_step_tests
 from vantra.detection.evidence import Neighbor, RawResponse, decode_evidence
 from vantra.detection.ledger import Ledger
 from vantra.detection.model import step_tests
+from vantra.detection.model.events import list_edges
 from vantra.detection.model.probe_shape import ProbeShape
 from vantra.detection.model.raw_views import RawSize, RawView
 from vantra.experiment.lag import Lag
@@ -69,6 +71,33 @@ def test_ordinary_couplings_need_no_step_test(monkeypatch):
     responses = [Response("ab", 100), Response("cb", 4), Response("ac", 50, rise=8, fall=8)]
     verdicts = ResponseSweep("abcd", responses, 0).run_to_deadline()
     assert {pair for pair, verdict in verdicts.items() if verdict.coupled} == {"ab", "cb", "ac"}
+
+
+class EmptiedTank:
+    """It fills by 0.3 a second, and a push changes that by 0.1. It loses 600 at once whenever it is full."""
+
+    level = 5000.0
+
+    def advance(self, sender, receiver, time, rng):
+        self.level += STEP_SECONDS * (0.3 + 0.1 * sender) - 600 * (self.level > 5600)
+        return rng.gauss(self.level, 1)
+
+
+def test_jump_of_a_level_during_a_step_test_leaves_its_rate():
+    for seed in range(4):
+        verdict = build_sweep(EmptiedTank(), seed, kind="level").run_rounds(50)["a", "b"]
+        rates = {x.probe_index: x.rate_per_hour / HOUR_SECONDS for x in verdict.effects}
+        assert rates == pytest.approx({0: 0.1, 1: -0.1}, rel=0.35), seed
+
+
+def test_step_test_of_a_level_omits_a_jump():
+    channel = measure_tank_steps()
+    channel.configuration = replace(channel.configuration, kind="level")
+    expected = step_tests.measure_step(channel, (0, 0)).effect
+    segment = channel.model.segments[-1]
+    (times, values), start = segment.get_readings(), list_edges(segment, 0, 0)[0, 0]
+    segment.values = (values - 600 * (times > start + 150)).astype("<f4").tobytes()
+    assert step_tests.measure_step(channel, (0, 0)).effect == pytest.approx(expected, abs=3)
 
 
 def measure_tank_steps():

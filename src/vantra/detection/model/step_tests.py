@@ -8,6 +8,7 @@ import math
 from typing import NamedTuple
 
 import numpy as np
+from scipy.ndimage import median_filter
 
 from vantra.detection.channel import ChannelState
 from vantra.detection.evidence import EXPLORER_DTYPE, LOOK_DTYPE, PULSE_DTYPE, Neighbor, Segment
@@ -23,6 +24,9 @@ MAX_REJECTED_FRACTION = 0.5
 # Of a ramp, the last third of the pulse adds at least this fraction of what the third before it adds. That
 # is a time constant of about three pulses.
 MIN_RAMP_RATIO = 0.75
+# A jump of a level exceeds the median of this many changes, plus `min_effect`, by this factor.
+JUMP_WINDOW_LENGTH, JUMP_FACTOR = 5, 5.0
+RISE_TRIALS = 4
 FINAL_PART_COUNT = 10  # In the last of these parts, each pulse of a ramp keeps half of the mean rate.
 
 
@@ -76,6 +80,15 @@ def _find_first_pulse(channel: ChannelState, segment: Segment, key: tuple[int, i
     return start, start - max(x for x in ends if x <= start)
 
 
+def _remove_jumps(channel: ChannelState, values: FloatArray, start: int) -> FloatArray:
+    """Return a level without its isolated jumps, except those at the rise of the pulse at index `start`."""
+    changes = np.diff(values)
+    usual = median_filter(changes, JUMP_WINDOW_LENGTH, mode="mirror")
+    is_jump = np.abs(changes - usual) > JUMP_FACTOR * (np.abs(usual) + channel.min_effect)
+    is_jump[start : start + RISE_TRIALS] = False
+    return np.append(values[0], np.where(is_jump, usual, changes)).cumsum()
+
+
 def _measure_changes(channel: ChannelState, segment: Segment, start: float, seconds: float) -> FloatArray:
     """Return the change since `start` after each trial of a pulse, and the same for the time before it.
 
@@ -87,6 +100,8 @@ def _measure_changes(channel: ChannelState, segment: Segment, start: float, seco
     offsets = channel.trial_seconds * np.arange(-count, count + 1)
     # A reading that was dropped as stuck has repeated the one before it.
     values = values[order][(times[order].searchsorted(start + offsets, "right") - 1).clip(min=0)]
+    if channel.is_level:
+        values = _remove_jumps(channel, values, count)
     halves = np.array_split(np.arange(count + 1), 2) if count >= 2 * LEVEL_READING_COUNT else []
     slopes = [np.polyfit(offsets[x], values[x], 1)[0] for x in halves]
     if slopes and slopes[0] * slopes[1] > 0 and max(map(abs, slopes)) < 2 * min(map(abs, slopes)):

@@ -20,6 +20,10 @@ MAX_DECREASE_FRACTION = 0.02  # Of a recognized counter's changes in one hold, b
 # Of the increases. A channel that returns to 0 more often is noise or switches on and off, unless nine in ten
 # increases are over half of the usual one.
 MAX_RESET_FRACTION, MAX_REGULAR_RESET_FRACTION = 0.15, 0.6
+# From this many changes, with this fraction of decreases, a counter needs regular wraps.
+MIN_WRAP_READING_COUNT, MIN_WRAP_FRACTION = 6, 0.3
+MAX_WRAP_DEVIATION, MIN_REGULAR_FRACTION = 0.3, 0.8  # Of a change from the usual one; of the changes.
+MIN_RANGE_FRACTION = 0.6  # Of the modulus. A gauge that alternates between two levels spans half of it.
 MAX_RESET_INCREASES = 2.0  # A reset leaves at most this multiple of the usual increase.
 MAX_INTERVAL_RATIO = 1.5  # To the usual interval. The mean rate over a gap would blur the edges within it.
 # The periods at which a source may be published, relative to the usual interval, and its phases.
@@ -45,8 +49,30 @@ def mark_valid_changes(values: FloatArray) -> NDArray[np.bool_]:
     return np.asarray(~is_reset & ~np.append(False, is_reset[:-1])[: len(signs)])
 
 
+def _remove_frequent_wraps(values: FloatArray) -> FloatArray:
+    """Return `values` without their wraps, if those are as frequent as the decreases of a gauge.
+
+    The increases then have one size and the decreases another, which differ by the modulus. This only serves
+    the recognition: resets at fixed times look the same, and removing those would cancel a push's effect.
+    """
+    changes = np.diff(values)
+    is_wrap = changes < 0
+    if len(changes) < MIN_WRAP_READING_COUNT or not MIN_WRAP_FRACTION < is_wrap.mean() < 1:
+        return values
+    if values.min() < 0 or values.max() > np.ptp(changes):  # An ordinary gauge needs no medians.
+        return values
+    usual = np.median(changes[~is_wrap])
+    modulus = usual - np.median(changes[is_wrap])
+    changes = changes + modulus * is_wrap
+    is_regular = np.abs(changes - usual) < MAX_WRAP_DEVIATION * min(usual, modulus - usual)
+    if is_regular.mean() < MIN_REGULAR_FRACTION or np.ptp(values) < MIN_RANGE_FRACTION * modulus:
+        return values
+    return np.append(values[0], changes).cumsum()
+
+
 def update_counter_evidence(known: CounterEvidence, values: FloatArray) -> CounterEvidence:
     """Return the evidence after one hold with the finite `values`."""
+    values = _remove_frequent_wraps(values)
     changes = np.diff(values)
     increases, decreased = changes[changes > 0], values[1:][changes < 0]
     if not known.is_counter and len(decreased) > MAX_REGULAR_RESET_FRACTION * len(increases):
