@@ -14,7 +14,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from vantra.detection.arrays import BoolArray
-from vantra.detection.evidence import EXPLORER_DTYPE, LOOK_DTYPE, PULSE_DTYPE, Segment, Table
+from vantra.detection.evidence import (
+    EXPLORER_DTYPE,
+    LOOK_DTYPE,
+    MAX_CACHED_SEGMENT_COUNT,
+    PULSE_DTYPE,
+    Segment,
+    Table,
+)
 from vantra.detection.model.responses import MAX_EXCESS_DELAY_TRIALS
 from vantra.experiment.compilation import compile_kernel
 from vantra.experiment.lag import FloatArray, Lag
@@ -59,7 +66,7 @@ class Background(NamedTuple):
         return sum(self.score_window(x, 1 - (1 - READING_PROBABILITY) ** len(x)) for x in blocks)
 
 
-@functools.lru_cache(maxsize=32)  # The segments of one analysis.
+@functools.lru_cache(maxsize=MAX_CACHED_SEGMENT_COUNT)
 def _index_edges(looks: bytes, pulses: bytes) -> dict[tuple[int, int | None], list[tuple[float, float]]]:
     keys, edges = np.frombuffer(looks, LOOK_DTYPE).tolist(), defaultdict(list)
     for look, start, end in np.frombuffer(pulses, PULSE_DTYPE).tolist():
@@ -128,10 +135,9 @@ def estimate_background(
         (0.0, period_seconds + lag.time_constant),
     )
     for segment, times, is_event in history:
-        edges, explorers = (
-            list_edges(segment, sender) + lag.delay + offsets,
-            np.frombuffer(segment.explorers, EXPLORER_DTYPE),
-        )
+        if len(edges := list_edges(segment, sender)):
+            edges = edges + lag.delay + offsets
+        explorers = np.frombuffer(segment.explorers, EXPLORER_DTYPE)
         _count_other_events(counts, times, is_event, edges, explorers, sender)
     return Background(*(counts[:, :2] / counts[:, 2:]).min(axis=0).tolist())
 
@@ -146,7 +152,8 @@ def score_coincidence(
     intermittent_score = -INTERMITTENCY_PENALTY
     pulse_score, edge_scores = 0.0, -OTHER_EDGE_PENALTY * (np.arange(len(delays) + 1) > 0)
     for segment, times, is_event in history:
-        if len(edges := list_edges(segment, sender, probe) + lag.delay):
+        if len(edges := list_edges(segment, sender, probe)):
+            edges += lag.delay
             pulse_score += background.score_blocks(is_event[mark_pulses(times, edges)])
             # A response that is slow to fall has no edges between its pulses.
             indexes = times.searchsorted([*(edges[0, 0] + delays), edges[-1, 1]]).tolist()

@@ -132,10 +132,10 @@ class RawRegression:
         pulses = []
         for hold in self._holds:
             for look, start, end, _ in hold.pulses.tolist():
-                gap = start - hold.pulses[:, 2][hold.pulses[:, 2] <= start].max(initial=hold.times[0])
-                is_long = end - start > (HORIZON_TRIALS - 1) * self._trial_seconds
-                if hold.tests[int(look)] == test and is_long and gap > MIN_GAP_TRIALS * self._trial_seconds:
-                    pulses.append((hold, start, end - start))
+                if hold.tests[int(look)] == test and end - start > (HORIZON_TRIALS - 1) * self._trial_seconds:
+                    gap = start - hold.pulses[:, 2][hold.pulses[:, 2] <= start].max(initial=hold.times[0])
+                    if gap > MIN_GAP_TRIALS * self._trial_seconds:
+                        pulses.append((hold, start, end - start))
         if len(pulses) < MIN_RISE_COUNT:
             return None
         seconds = sorted(width for *_, width in pulses)[min(len(pulses) // 2, len(pulses) - MIN_RISE_COUNT)]
