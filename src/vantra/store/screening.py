@@ -9,6 +9,8 @@ from vantra.store.mirror import decode_optional
 
 _STATE_KEY = "screening/state"
 _DUE_KEY = "screening/due"
+# Written before and after each withdrawal of clearances, which changes the live map outside of a sweep.
+WITHDRAWAL_KEY = "screening/withdrawal"
 
 
 class ScreeningState(msgspec.Struct, frozen=True):
@@ -48,6 +50,12 @@ async def load_screening(store: Store) -> tuple[ScreeningState, Compare]:
     entry = await store.get(_STATE_KEY)
     state = decode_optional(entry, _STATE_CODEC.decode) or ScreeningState()
     return state, Compare(_STATE_KEY, entry.revision if entry else 0)
+
+
+async def load_withdrawal_revision(store: Store) -> int:
+    """Return 0 if no clearance was ever withdrawn."""
+    entry = await store.get(WITHDRAWAL_KEY)
+    return entry.revision if entry else 0
 
 
 async def has_pending_screens(store: Store) -> bool:

@@ -36,7 +36,13 @@ from vantra.protocol.verdicts import ReceiverState
 from vantra.store.interface import Compare, Delete, Put
 from vantra.store.investigations import InvestigationRecord, build_findings_write, list_record_deletes
 from vantra.store.priority_claims import PriorityClaim, get_claim_key
-from vantra.store.screening import ScreeningState, build_state_put, load_due_sweep, load_screening
+from vantra.store.screening import (
+    WITHDRAWAL_KEY,
+    ScreeningState,
+    build_state_put,
+    load_due_sweep,
+    load_screening,
+)
 from vantra.store.sweeps import SweepControl, require_commit
 
 BUDGET_FRACTION = 0.015  # Of the sweep's held time.
@@ -226,7 +232,9 @@ class ScreeningScheduler:
                 senders = screens.list_contradicted_senders(case, baseline, findings, investigation.channels)
                 return old and withdraw_clearances(old, senders, investigation.started_at)
 
+            await self._save_state(self._state, [marker := Put(WITHDRAWAL_KEY, b"")])
             await self._receivers.update_receivers([investigation.request.loop], withdraw)
+            await self._save_state(self._state, [marker])
             seconds *= FINDING_CHARGE_FRACTION
         state = replace(state, remaining_seconds=state.remaining_seconds - seconds)
         is_empty = not findings and investigation.outcome in (None, Outcome.INCOMPLETE)

@@ -160,16 +160,21 @@ async def count_pairs(
 
 
 class CoverageCache:
-    """The last counts of a large map. Without an active sweep, only a new fleet version changes it."""
+    """The last counts of a large map. Between sweeps, only a fleet version or a withdrawal changes it."""
 
     def __init__(self) -> None:
         self._lock = asyncio.Lock()
         self._entries: dict[Visibility, tuple[Hashable, float, MapCoverage]] = {}
 
     async def get_coverage(
-        self, snapshot: MapSnapshot, selection: PairFilter, last_sweep: Sweep | None, renewed_at: float
+        self,
+        snapshot: MapSnapshot,
+        selection: PairFilter,
+        last_sweep: Sweep | None,
+        withdrawal_revision: int,
+        renewed_at: float,
     ) -> MapCoverage:
-        sweep_key = last_sweep and (last_sweep.id, last_sweep.state)
+        sweep_key = last_sweep and (last_sweep.id, last_sweep.state, withdrawal_revision)
         key = selection, snapshot.fleet.version, sweep_key if snapshot.is_live else snapshot.cache_key
         is_changing = snapshot.is_live and last_sweep and not last_sweep.state.is_finished
         async with self._lock:

@@ -245,6 +245,7 @@ class MapReader:
         """Count pairs by status. During a sweep, the count of a large map may be of an earlier revision."""
         # Read first, so that the snapshot has every save of a sweep that is finished.
         last_sweep = await self._snapshots.load_last_sweep()
+        withdrawal_revision = await self._snapshots.load_withdrawal_revision()
         renewed_at = await self._load_renewal_time(sweep_id)
         snapshot = await self._snapshots.open_map(sweep_id)
         selection = resolve_filter(snapshot.fleet, views.PairFilter(None, None, loop, resource, visibility))
@@ -254,7 +255,9 @@ class MapReader:
         may_use_archive = snapshot.is_live and not list_changed_loops(snapshot, renewed_at)
         if may_use_archive and (archive_id := await self._snapshots.find_current_archive()):
             snapshot = await self._snapshots.open_map(archive_id)  # It is equal, and takes fewer reads.
-        return await self._coverage_cache.get_coverage(snapshot, selection, last_sweep, renewed_at)
+        return await self._coverage_cache.get_coverage(
+            snapshot, selection, last_sweep, withdrawal_revision, renewed_at
+        )
 
     async def list_verdicts(
         self,

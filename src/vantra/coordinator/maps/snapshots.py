@@ -36,6 +36,7 @@ from vantra.store.receivers import (
     COUPLING_HEAD_KEY,
     ReceiverRepository,
 )
+from vantra.store.screening import load_withdrawal_revision
 from vantra.store.sweeps import SweepRepository
 from vantra.store.undo_log import SnapshotReader, UndoLog
 
@@ -207,6 +208,9 @@ class MapSnapshots:
         """Return the active sweep, or else the last."""
         return (await SweepRepository(self._store).load_control())[0].sweep
 
+    async def load_withdrawal_revision(self) -> int:
+        return await load_withdrawal_revision(self._store)
+
     async def list_sweeps(self) -> list[Sweep]:
         last_sweep = await self.load_last_sweep()
         sweeps = [record.sweep for record in await self._history.list_records()]
@@ -218,8 +222,9 @@ class MapSnapshots:
         sweep = await self.load_last_sweep()
         if sweep and sweep.state.is_finished and sweep.fleet_version == fleet.version:
             with SkipCorruptRecord(f"the map of sweep {sweep.id}"):
-                await self._open_archive(sweep.id, ())
-                return sweep.id
+                archive = await self._open_archive(sweep.id, ())
+                if archive and archive.revision > await self.load_withdrawal_revision():
+                    return sweep.id
         return None
 
     async def encode_archive(self, fleet: FleetVersion | None = None) -> list[bytes]:
