@@ -18,7 +18,7 @@ from vantra.fleet.topology import Topology
 from vantra.protocol.sweeps import Sweep
 from vantra.protocol.verdicts import ReceiverState
 from vantra.store.batching import BATCH_SIZE, create_batching_store
-from vantra.store.groups import find_data_index
+from vantra.store.groups import find_data_index, revoke_stale_fences
 from vantra.store.interface import Compare, Store, StoreError, StoreUnavailableError
 from vantra.store.mirror import RETRY_SECONDS, follow_prefix
 from vantra.store.receiver_recovery import restart_recovered_pairs
@@ -155,6 +155,7 @@ async def share_sweep_opening(receivers: ReceiverRepository, fleets: FleetRegist
                     break
                 await asyncio.sleep(RETRY_SECONDS)
             topology = (await fleets.load_version(head.reconciled_version)).topology
+            await revoke_stale_fences(store)  # A delayed write of the last sweep would close the new pairs.
             await ReceiverUpdater(receivers, [control_guard]).open_unclaimed_shards(topology, sweep)
         except* StoreError:
             pass  # The leader opens the rest.
