@@ -48,6 +48,9 @@ A save compared its round's plan, and the leader's and owners' writes compared t
 The last is a `Store` that translates compares, so no caller knows of it except those that revoke. A stale write can commit between the change of the record and the revocation. Nobody has acted on the change in that group yet,
 so the write is equivalent to one just before it. Without the revocation, the tests of a replaced leader and of a delayed save fail.
 
+That argument needs a revocation wherever a process acts on a change, and we missed two such points. An independent check found that all nodes open a new sweep without the leader, so a delayed request of the last cancellation closed its pairs.
+A new owner also planned before any revocation. Both now revoke first. The random fault schedules had found neither.
+
 We first wanted each new fence to revoke the stale ones too. That would compare every running round's plan in each worker, and etcd loads a value to compare its revision. For the same reason, a revocation bisects with compares and reads no value.
 
 ## Reads

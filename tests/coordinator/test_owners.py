@@ -21,6 +21,7 @@ from vantra.simulation.faults.schedule import PLAN_TRIGGER, Fault, Kind, Target
 from vantra.simulation.timeline import Timeline
 from vantra.simulation.virtual.deployment import Deployment
 from vantra.simulation.virtual.runner import run_strictly
+from vantra.store.interface import Compare, Put
 from vantra.store.owners import OwnerRepository
 from vantra.store.rounds import ROUND_COUNTER_KEY, RoundRepository
 from vantra.store.sweeps import OWNER_PREFIX
@@ -40,8 +41,10 @@ OWNER_FAILURES = tuple(
 )
 
 
-def run_script(loops, script, partition_loop_count=6, node_count=3):
-    deployment = Deployment(build_scenario(loops), 1, node_count=node_count, uses_scripted_detector=True)
+def run_script(loops, script, partition_loop_count=6, node_count=3, group_count=0):
+    deployment = Deployment(
+        build_scenario(loops), 1, node_count=node_count, group_count=group_count, uses_scripted_detector=True
+    )
 
     async def run_main():
         await deployment.start_hosts()
@@ -182,6 +185,28 @@ async def check_first_starts(deployment):
     assert abs(first_starts[0] - first_starts[1]) == pytest.approx(
         1350, abs=100
     )  # About half of a round and its rest.
+
+
+def test_replaced_owner_writes_to_no_data_group_once_its_successor_acts():
+    async def script(deployment):
+        await deployment.start_sweep()
+        await deployment.wait_until(lambda: deployment.nodes[0].coordinator.rounds.rounds, "a round", HOUR)
+        host_id, (_, revision) = min((await load_owners(deployment)).items())
+        old = deployment.hosts[host_id]
+        fence = Compare(OWNER_PREFIX + old.coordinator.election.node, revision)
+
+        def write_key(node):
+            return node.store.commit([fence], [Put("trace/a/b", b"")])
+
+        assert await deployment.send_request(old, write_key)
+        await deployment.start_fault("pause", "coordinator", host_id)
+        while host_id in await load_owners(deployment):
+            await asyncio.sleep(1)
+        await asyncio.sleep(5)
+        await deployment.end_fault("pause", "coordinator", host_id)
+        assert await deployment.send_request(old, write_key) is None
+
+    run_script(build_chain(31, "a"), script, 30, group_count=2)
 
 
 def test_new_leader_keeps_the_owners_that_do_not_lead():

@@ -27,6 +27,7 @@ from vantra.planning.sweeps.partitions import Partition
 from vantra.protocol.fleets import PendingReason
 from vantra.protocol.sweeps import Sweep
 from vantra.store.fleets import FLEET_HEAD_KEY
+from vantra.store.groups import revoke_stale_fences
 from vantra.store.interface import Compare
 from vantra.store.mirror import Mirror, follow_prefix
 from vantra.store.owners import OWNER_CODEC, OwnerRecord, OwnerRepository, OwnerStatus
@@ -119,6 +120,7 @@ class PartitionOwner:
         status = self._publisher.status if self._publisher else OwnerStatus()
         status = replace(status, record_revision=revision, is_finished=False)
         await OwnerRepository(cluster.store).save_status(cluster.election.node, status, compares)
+        await revoke_stale_fences(cluster.store)  # Those of the partitions' earlier owners.
         head, _ = await cluster.fleets.repository.load_head()
         fleet = await cluster.fleets.load_version(head.reconciled_version)
         context = SweepContext(control, fleet, compares, record.unix_offset)
