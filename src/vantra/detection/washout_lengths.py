@@ -18,9 +18,11 @@ from vantra.detection.rules.release import (
     HALVING_COUNT,
     START_TOLERANCE_TRIALS,
     has_any_response,
+    has_masked_response,
     is_mostly_steady,
 )
 from vantra.experiment.demand import MIN_PHASE_COUNT, SPARE_TRIAL_COUNT
+from vantra.experiment.rule_ids import RuleId
 from vantra.experiment.trains import MIN_CELL_COUNT
 
 MAX_CAP_FRACTION = 0.6  # Of a repeated washout. The rest of a hold is needed to measure a response.
@@ -42,6 +44,24 @@ def mark_masked_tests(ledger: Ledger, index: int, sender: int) -> NDArray[np.boo
     for row, result in evaluate_release(ledger, index, sender).items():
         is_masked[row] = isinstance(result, MeasurementRequest)
     return is_masked
+
+
+def is_unit_in_doubt(ledger: Ledger, index: int) -> bool:
+    """Return whether an open pair's next washout may show that a spread has inflated the noise unit."""
+    return not ledger.channels[index].model.noise.calm_scale and any(
+        x.calm_scales and has_masked_response(pair.washouts[index], x)
+        for pair, is_open in zip(ledger.pairs, ledger.is_open.tolist(), strict=True)
+        if is_open and not pair.is_confirmed and index in pair.washouts
+        for x in pair.washouts[index].looks.values()
+    )
+
+
+def mark_unit_reminders(channel: ChannelState) -> NDArray[np.bool_]:
+    """Mark the tests that are open only so that the pairs that wait for `is_unit_in_doubt` get decided."""
+    tests = channel.tests
+    return np.asarray(
+        (tests["rule_id"] == RuleId.CALIBRATION) & (tests["deficit"] > 0) & channel.is_calibrated
+    )
 
 
 def _compute_washout_range(ledger: Ledger, index: int, sender: int) -> tuple[float, float]:

@@ -22,11 +22,17 @@ from vantra.detection.rules.release import (
     MAX_MISSED_COUNT,
     START_TOLERANCE_TRIALS,
     has_any_response,
-    has_masked_response,
     has_shown_response,
 )
 from vantra.detection.updates.combination import open_tests, replace_request
-from vantra.detection.washout_lengths import compute_washout_seconds, evaluate_release, mark_masked_tests
+from vantra.detection.washout_lengths import (
+    compute_washout_seconds,
+    evaluate_release,
+    is_unit_in_doubt,
+    mark_masked_tests,
+    mark_unit_reminders,
+)
+from vantra.experiment.rule_ids import RuleId
 
 # A miss counts this much if it is probably no limit of the two loops: a fault, or pulses for other receivers.
 TRANSIENT_WEIGHT = 0.25
@@ -227,16 +233,6 @@ def count_masked_rises(ledger: Ledger, index: int, sender: int, probe: int) -> i
     return looks.response_count if has_release and not is_explained else 0
 
 
-def _is_unit_in_doubt(ledger: Ledger, index: int) -> bool:
-    """Return whether an open pair's next washout may show that a spread has inflated the noise unit."""
-    return not ledger.channels[index].model.noise.calm_scale and any(
-        x.calm_scales and has_masked_response(pair.washouts[index], x)
-        for pair, is_open in zip(ledger.pairs, ledger.is_open.tolist(), strict=True)
-        if is_open and not pair.is_confirmed and index in pair.washouts
-        for x in pair.washouts[index].looks.values()
-    )
-
-
 def _withdraw_tests(ledger: Ledger, index: int, sender: int, results: Mapping[int, RuleResult]) -> bool:
     """Request a look after a washout at each of the sender's tests with a request. Return whether any."""
     channel, pair = ledger.channels[index], ledger.pairs[sender]
@@ -316,11 +312,13 @@ def request_washouts(ledger: Ledger, is_cleared: NDArray[np.bool_]) -> NDArray[n
     senders = [x for x in is_cleared.nonzero()[0].tolist() if not ledger.pairs[x].is_washed_out]
     bounds: dict[int, dict[str, Bound]] = {x: {} for x in senders}
     for index, channel in enumerate(ledger.channels if senders else ()):
-        if _is_unit_in_doubt(ledger, index):
+        if is_unit_in_doubt(ledger, index):
             rows = mark_members(channel.tests["sender"], senders).nonzero()[0]
             is_waiting[channel.tests["sender"][rows]] = True
             # One of them keeps a request, so that they are decided even if the other pair is abandoned.
-            open_tests(channel, rows[:1])
+            if not (mark_unit_reminders(channel) & ledger.is_open[channel.tests["sender"]]).any():
+                open_tests(channel, rows[:1])
+                channel.tests["rule_id"][rows[:1]] = RuleId.CALIBRATION
         for sender in senders:
             results = evaluate_release(ledger, index, sender)
             is_waiting[sender] |= _withdraw_tests(ledger, index, sender, results)
