@@ -87,3 +87,19 @@ def test_look_at_a_coincidence_of_a_partial_probe_has_a_whole_block_of_readings(
     tests["rule_id"][2], ledger.channels[0].model.noise.difference_count = RuleId.EVENT_RATE, 100
     requests = np.frombuffer(decode_payload(build_payload(ledger)).requests, REQUEST_DTYPE)
     assert requests["width_cells"][2:].tolist() == [BLOCK_LENGTH, 0]
+
+
+def test_further_looks_at_a_coupled_pair_are_widened_and_repeated_as_their_rule_needs():
+    sweep = IdealSweep(build_scenario("ab", [], parameters="xy"), 0)
+    sweep.analyze_holds(sweep.execute_round(sweep.plan_round()))
+    ledger = Ledger(sweep.topology, sweep.states["a"])
+    channel, ledger.is_open[:], ledger.pairs[0].is_confirmed = ledger.channels[0], True, True
+    channel.tests[["error", "score", "cleared", "deficit", "rule_id"]] = 0.3, 0.0, 0, 0.5, RuleId.MEAN
+    channel.tests["rule_id"][2], channel.model.noise.difference_count = RuleId.EVENT_RATE, 100
+    looks = np.array([(0, 2, True)] * 3, LOOK_DTYPE)
+    channel.model.segments = [replace(channel.model.segments[0], looks=looks.tobytes())]
+    requests = np.frombuffer(decode_payload(build_payload(ledger)).requests, REQUEST_DTYPE)
+    assert requests[["rule_id", "width_cells", "min_cell_count"]][2:].tolist() == [
+        (RuleId.FURTHER_EFFECTS, BLOCK_LENGTH, 4),
+        (RuleId.FURTHER_EFFECTS, 0, 0),
+    ]

@@ -22,12 +22,11 @@ def _count_looks(channel: ChannelState, requests: Table) -> NDArray[np.int64]:
     return np.asarray((is_own & looks["is_valid"]).sum(axis=1))
 
 
-def count_repeats(ledger: Ledger, channel: ChannelState, requests: Table) -> NDArray[np.int64]:
+def count_repeats(
+    ledger: Ledger, channel: ChannelState, requests: Table, rule_ids: NDArray[np.uint8]
+) -> NDArray[np.int64]:
     """Return the least pulse count of each of `requests`, or 0. Doubling wastes under half of the pulses."""
-    repeats, rows = (
-        np.zeros(len(requests), np.int64),
-        np.flatnonzero(mark_members(requests["rule_id"], STEPWISE_RULES)),
-    )
+    repeats, rows = np.zeros(len(requests), np.int64), np.flatnonzero(mark_members(rule_ids, STEPWISE_RULES))
     # A look at a required time of day must fit its window.
     rows = rows[
         np.array([not ledger.pairs[x].required_windows for x in requests["sender"][rows].tolist()], bool)

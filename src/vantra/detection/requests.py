@@ -276,13 +276,17 @@ def _request_screening(
         )
     hold_seconds = np.maximum(min_seconds, 2.0 * tests["push_seconds"])  # The gaps are as wide as the pulses.
     deficits = np.maximum(tests["deficit"], _compute_gain_rate(channel) * hold_seconds)
-    requests["min_cell_count"] = count_repeats(ledger, channel, requests)
+    # The short looks at a partial probe need the pulses of their own rule, even if the pair is coupled.
+    # Repeats of its full probes would overlap a late release, and spoil its size.
+    is_further = requests["is_partial"] & (requests["rule_id"] == RuleId.FURTHER_EFFECTS)
+    rule_ids = np.where(is_further, tests["rule_id"], requests["rule_id"])
+    requests["min_cell_count"] = count_repeats(ledger, channel, requests, rule_ids)
     is_misdescribed = mark_members(
         tests["sender"], [*filter(channel.is_misdescribed, channel.model.neighbors)]
     )
     widths = np.maximum(tests["width_seconds"], channel.horizon_seconds * is_misdescribed)
     # A partial probe's usual pulse has one reading, which would refute a coincidence only after many looks.
-    needs_block = requests["is_partial"] & (requests["rule_id"] == RuleId.EVENT_RATE)
+    needs_block = requests["is_partial"] & (rule_ids == RuleId.EVENT_RATE)
     widths = np.maximum(widths, BLOCK_LENGTH * channel.period_seconds * needs_block)
     requests["width_cells"] = np.ceil(widths / channel.settings.trial_seconds)
     requests["deficit"] = np.where(is_first, first_deficits, deficits.clip(0.1, 1e3))
