@@ -14,7 +14,7 @@ Each module of `detection/rules/` has a function `evaluate_rule`, which returns 
 - Recurrence used to read whether the others had cleared a test. Its request now says that it waits for them, and the combination resolves that.
 - The release and the effort rule run when a pair would close. The raw-readings rule reads the model's estimates, and whether a pair has had its washout.
 
-Two import contracts keep the rules apart from each other and from the ledger. The release, effort and raw-readings rules still receive the mutable channel, so a test checks that no rule changes its arguments.
+Two import contracts keep the rules apart from each other and from the ledger. The release, effort and raw-readings rules receive a copy of the channel with read-only tests. That copy shares the neighbours' dictionaries, so a test still checks that no rule changes its arguments.
 Results are written in `updates/`. The shape search there also requests looks, and the trains and the opening of pairs write their own fields.
 
 `benchmarks/detector_replay.py` replays recorded analyses. Of 708, the split changed the demand of one. In 20 others it changed only a stored cause, flag or delay of a test.
@@ -55,6 +55,8 @@ Such a shift now counts only against the washouts that contain it. The noise of 
 Replacing the coincidences by a view of the raw readings was not built. That rule starts at 10 noise units, and the coincidences also keep smaller steps and intermittent responses open.
 
 ## Speed
+
+[detector-speed.md](detector-speed.md) continues this section and the next.
 
 On an idle machine, the analyses of an ideal sweep of 100 loops (seed 7101) took a mean of 41 ms at 617e17e4 and 31 ms at fe4802b1, in three alternating runs each. The second version also has counters, step tests and aligned trains.
 **The target of 20 ms is missed.**
