@@ -10,7 +10,7 @@ from tests.store.test_stored_format import RELEASES, get_fixture_directory
 from vantra.cluster.backup import load_backup, write_backup
 from vantra.cluster.backup_file import iterate_pairs
 from vantra.store.fleets import FLEET_HEAD_KEY, HEAD_CODEC, FleetHead
-from vantra.store.format import FORMAT_KEY, FORMAT_VALUE
+from vantra.store.format import FORMAT_KEY, FORMAT_VALUE, MIGRATING
 from vantra.store.groups import combine_stores
 from vantra.store.interface import Put, StoreUnavailableError
 from vantra.store.memory import MemoryStore
@@ -62,6 +62,15 @@ async def test_backup_has_no_fleet_head_that_is_later_than_a_group(tmp_path):
     await write_backup(control, tmp_path / "backup", [ChangingGroup()])
     pairs = dict(iterate_pairs(tmp_path / "backup"))
     assert pairs["trace/a/a"] == pairs["applied"] == b"1"
+
+
+@pytest.mark.parametrize(("stored_format", "is_migrated"), [(FORMAT_VALUE, False), (MIGRATING + b"a", True)])
+async def test_restore_migrates_only_a_backup_that_may_need_it(tmp_path, stored_format, is_migrated):
+    source = MemoryStore()
+    await source.commit([], [Put(FORMAT_KEY, stored_format), Put("trials/obsolete", b"")])
+    await write_backup(source, tmp_path / "backup")
+    control, _ = await restore_into_groups(tmp_path / "backup", 2)
+    assert (await control.get("trials/obsolete") is None) is is_migrated
 
 
 async def test_restore_that_a_group_interrupts_starts_again(tmp_path):

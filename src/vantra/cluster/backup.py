@@ -46,6 +46,8 @@ from vantra.store.snapshot_reads import CURSOR_PIN_KEY, PIN_PREFIX, retry_read
 
 # These claim that the groups have applied a fleet version, or have opened or closed a sweep's pairs.
 CUT_KEYS = (FLEET_HEAD_KEY, "sweep/control")
+# It starts a backup that needs no migration. One of an interrupted migration has the same header.
+_CURRENT_FORMAT_PAIR = FORMAT_KEY, FORMAT_VALUE
 _TARGET_PAGE_BYTES = 16 * 1024**2
 _MIN_PAGE_SIZE, _MAX_PAGE_SIZE = 16, 4096
 _FULL_STORE_TIMEOUT_SECONDS = 120.0  # For the defragmentation of each member in turn.
@@ -90,6 +92,8 @@ async def write_backup(control: Store, path: Path, groups: Sequence[Store] = ())
             if not groups:  # The client of a group checks this itself.
                 await retry_read(partial(check_group_count, control, 0))
             stream.write(encode_header(stored_format))
+            if stored_format == FORMAT_VALUE:
+                stream.write(encode_frame([_CURRENT_FORMAT_PAIR]))
             key_counts = await gather_results(map(copy_store, stores, revisions))
         await verify_essential_records(essential_puts)
     return sum(key_counts)
@@ -153,7 +157,8 @@ async def load_backup(
     await _load_batches(stores, fences, _iterate_batches(path, len(groups)))
     for put in (*build_retirement_puts(retired_key_digests), *extra_puts):
         await _commit_fenced(control, fence, [put])
-    await gather_results(migrate_keys(x, [y]) for x, y in zip(stores, fences, strict=True))
+    if next(iterate_pairs(path), None) != _CURRENT_FORMAT_PAIR:  # The steps read every receiver.
+        await gather_results(migrate_keys(x, [y]) for x, y in zip(stores, fences, strict=True))
     try:
         await start_new_epoch(combine_stores(control, groups), unix_time)
     except ValueError as error:

@@ -170,7 +170,7 @@ class EtcdStore:
             request = {
                 "key": self._encode_key(max(prefix, start_after + "\0")),
                 "range_end": self._encode_range_end(prefix),
-                "limit": min(MAX_RANGE_KEYS, limit - len(entries)) if limit else MAX_RANGE_KEYS,
+                "limit": limit or MAX_RANGE_KEYS,
             }
             [result], revision = await self._read_ranges([request], revision)
             entries += map(self._decode_entry, result.kvs)

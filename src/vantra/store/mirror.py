@@ -14,6 +14,9 @@ from vantra.store.interface import Change, CompactedError, Entry, Page, Store, S
 logger = logging.getLogger(__name__)
 
 PAGE_SIZE = 2000
+# etcd scans its index to the end of the prefix for every page. So the pages of many small values grow.
+MAX_PAGE_SIZE = 32_000
+MAX_GROWING_PAGE_BYTES = 4 * 1024**2
 RETRY_SECONDS = 0.2
 CORRUPT_RETRY_SECONDS = 10.0  # The next read may reach a member with an intact copy.
 
@@ -36,10 +39,12 @@ async def iterate_pages(
         if not page.has_more:
             return
         start_after, revision = page.entries[-1].key, page.revision
+        if page_size >= PAGE_SIZE and sum(len(x.value) for x in page.entries) <= MAX_GROWING_PAGE_BYTES:
+            page_size = min(2 * page_size, MAX_PAGE_SIZE)
 
 
 async def load_prefix(store: Store, prefix: str, *, page_size: int = PAGE_SIZE, revision: int = 0) -> Page:
-    """Read one snapshot of `prefix`, with at most `page_size` keys per request."""
+    """Read one snapshot of `prefix`, with `page_size` keys in the first request."""
     pages = [page async for page in iterate_pages(store, prefix, page_size=page_size, revision=revision)]
     return Page([entry for page in pages for entry in page.entries], pages[0].revision, False)
 

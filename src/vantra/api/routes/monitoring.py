@@ -71,7 +71,7 @@ async def get_status(context: RequestContext) -> Status:
             )
         ),
         online_loop_count=coordinator.presence.online_count,
-        quarantine_count=len(coordinator.quarantines.list_alerts()),
+        quarantine_count=coordinator.quarantines.count_alerts(),
         stop_count=len(coordinator.stops.list_stops()),
         investigation_count=coordinator.priority_claims.count_investigations(),
         misbehaving_loops=dict(itertools.islice(faults.items(), MAX_LISTED_FAULTS)),
@@ -157,17 +157,22 @@ def _collect_group_metrics(groups: list[DataGroupStatus]) -> Iterator[Metric]:
 
 def _collect_safety_metrics(coordinator: Coordinator, *, has_quorum: bool) -> Iterator[Metric]:
     """Without a quorum, a node reports those that it knows, but never that there is none."""
-    stops, quarantines = coordinator.stops.list_stops(), coordinator.quarantines.list_alerts()
+    stops, quarantines = (
+        coordinator.stops.list_stops(),
+        coordinator.quarantines.list_alerts(MAX_QUARANTINE_SERIES),
+    )
     if stops or has_quorum:
         yield GaugeMetricFamily("vantra_emergency_stops", "Stops in force.", len(stops))
     if quarantines or has_quorum:
-        yield GaugeMetricFamily("vantra_quarantines", "Quarantined leases.", len(quarantines))
+        yield GaugeMetricFamily(
+            "vantra_quarantines", "Quarantined leases.", coordinator.quarantines.count_alerts()
+        )
     ages = GaugeMetricFamily(
         "vantra_quarantine_age_seconds",
         "Time since a lease expired without proof of neutral.",
         labels=("loop", "token", "resources", "values"),
     )
-    for item in quarantines[:MAX_QUARANTINE_SERIES]:
+    for item in quarantines:
         values = " or ".join(msgspec.json.encode(probe).decode() for probe in item.values) or "unknown values"
         ages.add_metric((item.loop, str(item.token), ",".join(item.resources), values), item.age_seconds)
     yield ages

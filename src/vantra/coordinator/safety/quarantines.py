@@ -166,12 +166,16 @@ class Quarantines(Observable[[str]]):
             locks.update(topology.senders_by_resource)
         return frozenset(_add_exclusion_groups(locks, topology.settings) | concurrency_locks)
 
-    def list_alerts(self) -> list[Quarantine]:
+    def count_alerts(self) -> int:
+        """A restore quarantines every loop, and building 500,000 alerts blocks a worker for 15 s."""
+        return sum(map(len, self._quarantined_by_sender.values())) + len(self._list_unsaved_records())
+
+    def list_alerts(self, max_count: int | None = None) -> list[Quarantine]:
         """Return the quarantines that this node knows, oldest first; this needs no quorum."""
-        unsaved = [x for x in self.expired_records if x.lease.experiment_id not in self.mirror.values]
-        return sorted(
-            map(self._build_alert, [*self._list_records(), *unsaved]), key=lambda alert: alert.since
+        records = sorted(
+            [*self._list_records(), *self._list_unsaved_records()], key=lambda x: x.lease.expires_at
         )
+        return list(map(self._build_alert, records[:max_count]))
 
     async def list_quarantines(self) -> list[Quarantine]:
         """Return all quarantines, oldest first."""
@@ -274,6 +278,9 @@ class Quarantines(Observable[[str]]):
         ]
         now, _ = self._clock.get_synchronized_time()
         return [r for r in records if r and rules.is_open(r.lease) and not rules.is_valid(r.lease, now, 0.0)]
+
+    def _list_unsaved_records(self) -> list[LeaseRecord]:
+        return [x for x in self.expired_records if x.lease.experiment_id not in self.mirror.values]
 
     def _list_records(self) -> list[LeaseRecord]:
         return [record for records in self._quarantined_by_sender.values() for record in records.values()]
