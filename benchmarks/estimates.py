@@ -14,6 +14,7 @@ from typing import NamedTuple
 
 from benchmarks.sweep_runs import start_pool
 from benchmarks.varied_generator import SMALL_FLEET_TRAITS, generate_varied_scenario
+from vantra.coordinator.costs.dry_run_process import TIMEOUT_SECONDS
 from vantra.coordinator.node import Coordinator
 from vantra.protocol.diagnoses import DiagnosisRequest
 from vantra.protocol.investigations import InvestigationRequest, Outcome
@@ -143,7 +144,8 @@ def print_summary(kind: str, comparisons: list[Comparison]) -> None:
         f"{kind}: of {len(comparisons)}, within a factor of {TARGET_FACTOR} are {sum(held)} costs,",
         f"{sum(duration)} durations and {sum(map(min, held, duration))} both; median ratio of the cost",
         f"{statistics.median(x.held_ratio for x in comparisons):.2f};",
-        f"at most {max(x.estimate_seconds for x in comparisons):.1f} s",
+        f"at most {max(x.estimate_seconds for x in comparisons):.1f} s,",
+        f"and {sum(x.estimate_seconds > TIMEOUT_SECONDS for x in comparisons)} over a real node's timeout",
     )
 
 

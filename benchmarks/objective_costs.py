@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from benchmarks.sweep_runs import start_pool
 from benchmarks.varied_generator import SMALL_FLEET_TRAITS, generate_varied_scenario
 from vantra.protocol.costs import ObjectiveCost
-from vantra.simulation.scenario import ChannelModel, Scenario
+from vantra.simulation.scenario import ChannelModel, Coupling, Scenario
 from vantra.simulation.sensor import Sensors
 from vantra.simulation.signal_kinds import replace_tuners
 from vantra.simulation.virtual.deployment import Deployment
@@ -35,16 +35,26 @@ class Comparison(NamedTuple):
 
 
 def create_true_sensors(deployment: Deployment) -> Sensors:
-    """Return sensors without noise or drift, on the deployment's parameters."""
+    """Return sensors without noise or drift, on the deployment's parameters.
+
+    The plant redraws `own_gain` whenever a position changes. A linear coupling has its expected response.
+    """
     scenario = deployment.scenario
+    own_couplings = tuple(
+        Coupling(x.id, parameter, x.resources[0], x.id, name, "linear", model.own_gain / len(x.parameters))
+        for x in scenario.fleet.loops
+        for name, model in scenario.plant.channels[x.id].items()
+        for parameter in x.parameters
+    )
     channels = {
         loop_id: {
-            name: ChannelModel(0.0, 0.0, x.own_gain, x.time_constant_seconds, x.delay_seconds)
+            name: ChannelModel(0.0, 0.0, 0.0, x.time_constant_seconds, x.delay_seconds)
             for name, x in models.items()
         }
         for loop_id, models in scenario.plant.channels.items()
     }
-    plant = replace(scenario.plant, channels=channels, disturbances=())
+    couplings = scenario.plant.couplings + own_couplings
+    plant = replace(scenario.plant, channels=channels, couplings=couplings, disturbances=())
     return Sensors(Scenario(scenario.fleet, plant), 0, sorted(channels), deployment.plant._trajectories, 0.0)
 
 
