@@ -66,7 +66,7 @@ Taking only what the pool has would not be exact either, because other receivers
 ## At most 1% of the reported couplings
 
 P6 alone would allow 23 false couplings beside 730 true ones. Uncoupled suspects at a debit of d yield d false detections for each failure. So a loan is at most
-0.01 x detections / (failures + 1), counted over the first attempts of the sweep, and at most 0.25. Attempts in progress count as failures, and retries get no loan.
+0.01 x detections / (failures + 1), counted over the sweep's first attempts and all attempts with a loan, and at most 0.25. Attempts in progress count as failures. Only a pair's first [two](shorter-holds.md) attempts get a loan.
 A fleet without detections, such as one whose suspects are all relayed, borrows nothing, and has the levels that it had before. This rule is an estimate, not a guarantee.
 
 ## Results
