@@ -361,6 +361,8 @@ class RoundDemand:
     def _share_washouts(self) -> None:
         """Let a receiver hold for a whole washout if the reverse pair is open, which then has one too."""
         requests, loop_count = self.requests, len(self._fleet.loop_ids)
+        # Only a receiver that sees a washout fail requests a shorter one, such as between periodic vetoes.
+        requests.reference_cells[self.was_interrupted[requests.senders]] = 0
         rows = np.flatnonzero(requests.reference_cells)
         is_sender = np.bincount(requests.senders[rows], minlength=loop_count) > 0
         others = np.flatnonzero(is_sender[requests.receivers])
