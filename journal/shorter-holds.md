@@ -24,8 +24,6 @@ Ideal sweeps of `generate_scenario.py --seed 33002`, one run each. That seed was
 | Sweep hours | 35.5 | 35.4 |
 | Most rounds with an `event_rate` look, of the five worst pairs | 17 to 22 | 8 to 16 |
 
-WHOLE
-
 The shorter washout has a price. In 70 runs with a small response that is released late, 14 were cleared instead of 13. The stated bound missed 4 of those, and 6 before, because it now uses half of the miss rate.
 
 ## What stands in the way
@@ -34,7 +32,7 @@ The shorter washout has a price. In 70 runs with a small response that is releas
 about 240 of that is for weak couplings on lagged channels, which an aligned train would take too long to confirm.
 
 **The duration** is that of the busiest lock. It is busy for 26 of those 35 hours: 6.7 for retests of the mean, 6.3 for sizing, 6.0 for confirmations and 3.7 for first looks.
-Its last pairs wait for the lock, not for a decision. Most need two or three sizing trains of 81 to 113 cells, of which a round fits one or two.
+Its last pairs wait for the lock, not for a decision. Most need one to four sizing trains of 81 to 113 cells, of which a round fits one or two.
 
 **Varied fleets** miss 3.5 times their bound by far. These are whole simulations of `generate_varied_scenario.py` before the changes above. Five further seeds had not ended when the runs were collected.
 
@@ -42,11 +40,11 @@ Its last pairs wait for the lock, not for a decision. Most need two or three siz
 | --- | --- | --- | --- | --- |
 | 34012 | 3.2 | 74 | 1 | |
 | 34007 | 3.5 | 48 | 0 | |
-| 34003 | 5.7 | 168 | 1,388 | A resource of 64 loops under a held limit of 30. First looks take 95 hours, and a round fits about five trains, since each needs other loops. Half of the couplings stay open. |
+| 34003 | 5.7 | 167 | 1,388 | A resource of 64 loops under a held limit of 30. First looks take 95 hours, and a round fits about five trains, since each needs other loops. Half of the couplings stay open. |
 | 34001 | 6.8 | 147 | 0 | Retests on recorded noise, 33%. See [the noise unit](spiky-noise-unit.md). |
-| 34010 | 7.0 | 168 | 2,452 | Mixed channels, a hold cap of 15 minutes and a held limit of a quarter. Washouts take 28%. |
-| 34011 | 8.9 | 168 | 45 | Slow channels that lose up to a quarter of their readings. Confirmations take 28%. |
-| 34002 | 9.2 | 168 | 14 | Mixed channels under a hold cap of 15 minutes. Washouts take 20%. |
+| 34010 | 7.0 | 167 | 2,452 | Mixed channels, a hold cap of 15 minutes and a held limit of a quarter. Washouts take 28%. |
+| 34011 | 8.9 | 167 | 45 | Slow channels that lose up to a quarter of their readings. Confirmations take 28%. |
+| 34002 | 9.2 | 167 | 14 | Mixed channels under a hold cap of 15 minutes. Washouts take 20%. |
 
 Two fleets of `generate_scenario.py --mixed-channels` took 123 and 136 hours, at 5.7 times their bounds. Washouts took 41% of the first: a cohort's holds are
 over three hours apart, so the level before a look can rarely rule out a late release.
@@ -56,7 +54,7 @@ over three hours apart, so the level before a look can rarely rule out a late re
 | option | result |
 | --- | --- |
 | [A first sizing train of half the length](short-sizing-trains.diff) | It sufficed in half of the cases, so the lock gained nothing. |
-| One pulse instead of a sizing train, on every lock | Sizing took half of the lock time, but two sweeps took 33.9 and 34.0 hours instead of 35.4 and 28.5. |
+| One pulse instead of a sizing train, on every lock | Sizing took half of the lock time, but two sweeps took 33.9 and 34.0 hours instead of 35.4 and 28.5, though with other planner changes. |
 | [Aligning more trains on idle locks](priced-alignment.diff) | Confirmations cost 410 loop-hours instead of 434, which is within the spread of runs. |
 | Continuing a started cohort, so that its washouts cover its looks | On 100 loops with mixed channels, 3,133 pairs were open at hour 47 instead of 2,938. |
 | At most two sizing trains for a strong suspect | Slow releases were sized worse. |

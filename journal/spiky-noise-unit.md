@@ -26,5 +26,5 @@ With the true unit supplied, the first fleet takes 68 loop-hours and 14 hours. S
 ## What remains
 
 Seed 6231 still does not end within a week. One receiver has a recorded load with periods of 30, 45 and 90 s, whose spikes coincide with the pulses of many senders.
-Its unit rises from 0.11 to 0.28 over 100 hours. Meanwhile ten uncoupled senders are suspects at once, mostly of a spread below `min_effect`, and their trains take up to 353 cells.
-That costs 2,200 of the sweep's 3,338 loop-hours. A random offset of each hold did not help. Another such fleet (seed 34051) ended in 65 hours, with 730 loop-hours.
+Its unit rises from 0.11 to 0.28 over 100 hours. Meanwhile nine uncoupled senders are suspects at once, mostly of a spread below `min_effect`, and their trains take up to 353 cells.
+The hours after hour 78 cost 2,200 of the sweep's 3,338 loop-hours. A random offset of each hold did not help. Another such fleet (seed 34051) ended in 65 hours, with 730 loop-hours.
