@@ -34,6 +34,7 @@ The order of analyses was not measured alone.
 
 Each round of 1,000 holds or more has an interval from its start, in which no other such round starts. A save delays its plan to the first free interval,
 so two owners cannot choose the same one. The intervals add up to 0.6 cycles, plus one for each 3% of late grants among the last 8,000 experiments, and at most 3.
+That addition first followed a round's holds. Late in a sweep, rounds hold as many loops for half the experiments, and a cycle still took 1.25 hours, so it now follows the experiments.
 
 We chose feedback over a fixed rate of grants, because that rate depends on the disks and on the other guests. In real time a grant has 30 s, so the spacing stays at 0.6 cycles.
 The controller is proportional, so it settles at 1% to 3% of late grants on an overloaded store, and not at none. After a quiet cycle it allows a burst again.

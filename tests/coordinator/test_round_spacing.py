@@ -15,13 +15,13 @@ from vantra.planning.sweeps.ledger import (
 )
 from vantra.planning.sweeps.round_spacing import estimate_late_fraction
 from vantra.protocol.records import VoidReason
-from vantra.protocol.rounds import Hold, RoundPlan
+from vantra.protocol.rounds import Experiment, Hold, Pulse, RoundPlan
 
 LOOPS = [build_bridge(f"loop-{index}", f"feed-{index}") for index in range(4)]
 HOLD_SECONDS = 1800
 
 
-def save_rounds_together(late_grant_fraction=0.0, max_delay_seconds=1e6):
+def save_rounds_together(late_grant_fraction=0.0, max_delay_seconds=1e6, experiment_count=1):
     """Return the intervals between the starts, as fractions of a hold and its rest."""
     fractions = []
 
@@ -29,7 +29,9 @@ def save_rounds_together(late_grant_fraction=0.0, max_delay_seconds=1e6):
         rounds, fence, end = RoundWriter(node), node.election.leadership.fence, start + HOLD_SECONDS
         await rounds.synchronize_rounds()
         rounds.ledger.late_grant_fraction = late_grant_fraction
-        plan = RoundPlan(index + 1, 1, start, end, (Hold(LOOPS[index].id, start, end),), ())
+        loop_id, pulses = LOOPS[index].id, (Pulse(start + 100, start + 130, 0),)
+        experiments = (Experiment(f"{index + 1}-0", loop_id, pulses),) * experiment_count
+        plan = RoundPlan(index + 1, 1, start, end, (Hold(loop_id, start, end),), experiments)
         saved = await rounds.save_round(
             [fence], plan, node.fleets.current, f"partition-{index}", None, None, end + max_delay_seconds
         )
@@ -55,7 +57,13 @@ def save_rounds_together(late_grant_fraction=0.0, max_delay_seconds=1e6):
 @pytest.mark.parametrize(("late_grant_fraction", "cycle_count"), [(0.0, 0.6), (0.03, 1.6), (0.5, 3.0)])
 def test_concurrent_saves_get_separate_intervals(monkeypatch, late_grant_fraction, cycle_count):
     monkeypatch.setattr(round_spacing, "MIN_SPACED_HOLD_COUNT", 1)
+    monkeypatch.setattr(round_spacing, "EXPERIMENTS_PER_HOLD", 1)
     assert save_rounds_together(late_grant_fraction) == pytest.approx([cycle_count / 4] * 3, abs=0.002)
+
+
+def test_late_grants_do_not_delay_rounds_without_experiments(monkeypatch):
+    monkeypatch.setattr(round_spacing, "MIN_SPACED_HOLD_COUNT", 1)
+    assert save_rounds_together(0.5, experiment_count=0) == pytest.approx([0.6 / 4] * 3, abs=0.002)
 
 
 def test_small_rounds_are_not_delayed():

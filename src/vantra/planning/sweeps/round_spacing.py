@@ -13,10 +13,12 @@ from vantra.planning.sweeps.ledger import RECENT_EXPERIMENT_COUNT, SweepLedger
 from vantra.protocol.rounds import RoundPlan
 
 MIN_SPACED_HOLD_COUNT = 1000
-# The intervals of rounds that hold each loop once add up to between these multiples of a hold and its rest.
+# A cycle is a round and its rest. The intervals of rounds that hold each loop once add up to at least this.
 MIN_CYCLE_COUNT = 0.6
-MAX_CYCLE_COUNT = 3.0
-LATE_FRACTION_PER_CYCLE = 0.03  # Of the recent experiments. Each such fraction adds one cycle.
+# Each such fraction of late grants adds one cycle, up to the limit, in proportion to a round's experiments.
+LATE_FRACTION_PER_CYCLE = 0.03
+MAX_ADDED_CYCLE_COUNT = 2.4
+EXPERIMENTS_PER_HOLD = 0.4  # Of a first round. The last rounds have far fewer.
 # Assumed for a sweep's first rounds, times the clock's speed, by which the time for a grant shrinks.
 INITIAL_LATE_FRACTION = 0.001
 
@@ -32,11 +34,12 @@ def find_start_delay(
     """Return the shortest delay after which the interval of `plan` overlaps none of `other_plans`."""
     if len(plan.holds) < MIN_SPACED_HOLD_COUNT:
         return 0.0
-    cycle_count = min(MIN_CYCLE_COUNT + late_grant_fraction / LATE_FRACTION_PER_CYCLE, MAX_CYCLE_COUNT)
+    added_count = min(late_grant_fraction / LATE_FRACTION_PER_CYCLE, MAX_ADDED_CYCLE_COUNT)
 
     def compute_interval_seconds(x: RoundPlan) -> float:
         cycle_seconds = x.end - x.start + topology.settings.min_rest_seconds
-        return cycle_count * cycle_seconds * len(x.holds) / len(topology.loops)
+        weight = MIN_CYCLE_COUNT * len(x.holds) + added_count * len(x.experiments) / EXPERIMENTS_PER_HOLD
+        return cycle_seconds * weight / len(topology.loops)
 
     start, seconds = plan.start, compute_interval_seconds(plan)
     for other in sorted(other_plans, key=lambda x: x.start):
