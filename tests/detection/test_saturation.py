@@ -7,6 +7,7 @@ import pytest
 
 from tests.detection.physical_plants import STEP_SECONDS, build_sweep
 from tests.detection.synthetic_channel import Hold, build_channel
+from vantra.detection.evidence import Neighbor
 from vantra.detection.readings.ramps import RampEvidence, update_ramp_evidence
 from vantra.detection.rules import saturation
 from vantra.detection.rules.interface import Undecidable
@@ -78,3 +79,11 @@ def test_sender_that_failed_three_trains_amid_excursions_is_undecidable(failure_
     assert hold.is_cleared(channel, 0.3 * hold.draw_noise(0))
     channel.tests[["failure_count", "raw_bound"]] = failure_count, raw_bound
     assert isinstance(saturation.evaluate_rule(channel, [0]).get(0), Undecidable) == expected
+
+
+@pytest.mark.parametrize("is_confirmed", [False, True])
+def test_shifts_that_a_confirmed_neighbor_can_cause_keep_no_pair_open(is_confirmed):
+    hold, channel = Hold(width=12), build_channel()
+    hold.is_cleared(channel, 30.0 * (hold.times > hold.edges[0].mean()) + 0.3 * hold.draw_noise(0))
+    channel.model.neighbors[1] = Neighbor(size=30.0, is_confirmed=is_confirmed)
+    assert bool(saturation.evaluate_rule(channel, [0])) != is_confirmed

@@ -26,6 +26,7 @@ from vantra.protocol.verdicts import HOUR_SECONDS, UndecidedReason
 MIN_LIMIT_SECONDS = HOUR_SECONDS  # The peak of a daily cycle is as flat as a limit for less than this time.
 MEDIAN_LENGTH = 5  # Readings. A shift lasts for over half of them.
 TRANSIENT_TIME_CONSTANTS = 5.0
+KNOWN_SIZE_FACTOR = 2.5  # Two opposite pulses of a confirmed sender move the level by twice its effect.
 TAIL_TRIALS = 3  # A shift this long after a pulse still belongs to it.
 # A latch is suspected from this many pulses with a shift, and this ratio to the channel's other shifts.
 MIN_SHIFT_COUNT, MIN_SHIFT_RATIO = 2, 2
@@ -60,7 +61,9 @@ def _find_shifts(channel: ChannelState) -> tuple[list[_Hold], float]:
     if not channel.configuration.min_effect_absolute:  # Shifts inflate the noise unit.
         scale = max(measure_quiet_scale([x for _, x in readings]), channel.model.sensor.quantum / 2)
         size = min(size, max(channel.settings.min_effect * scale, size / STRONG_MULTIPLE))
-    size, holds = STRONG_MULTIPLE * size, []
+    # The edges of a confirmed response can lie in any other sender's pulses.
+    known_sizes = [x.largest_size for x in channel.model.neighbors.values() if x.is_confirmed]
+    size, holds = max(STRONG_MULTIPLE * size, KNOWN_SIZE_FACTOR * max(known_sizes, default=0.0)), []
     seconds = (
         lag.delay + TRANSIENT_TIME_CONSTANTS * lag.time_constant + MEDIAN_LENGTH * channel.period_seconds
     )
