@@ -5,6 +5,7 @@ A map is saved in shards, so that one pair is read without the others and no dec
 
 from bisect import bisect_left
 from collections.abc import Sequence
+from contextlib import suppress
 from itertools import repeat
 
 import msgspec
@@ -125,8 +126,9 @@ class HistoryRepository:
         for record in reversed(records):
             own_ids, covers_earlier_maps = repeat(record.sweep.id), True
             for shard_index in range(record.shard_count):
-                shard = ArchivedMap([], [])  # The earlier maps stand in for a corrupt shard.
-                with SkipCorruptRecord(_get_shard_key(record.sweep.id, shard_index)):
+                # The earlier maps stand in for a corrupt shard, and for one that an offline backup lacks.
+                shard = ArchivedMap([], [])
+                with suppress(LookupError), SkipCorruptRecord(_get_shard_key(record.sweep.id, shard_index)):
                     shard = await self.load_shard(record.sweep.id, shard_index)
                 covers_earlier_maps &= shard.unmeasured_pairs is not None
                 entries = [
