@@ -37,8 +37,8 @@ from vantra.detection.washout_lengths import (
     compute_train_washout,
     compute_washout_reference,
     compute_washout_seconds,
-    is_unit_in_doubt,
     is_washout_requested,
+    list_doubtful_senders,
     mark_unit_reminders,
 )
 from vantra.experiment import demand
@@ -456,8 +456,10 @@ def build_payload(ledger: Ledger) -> bytes:
     channels = np.zeros(len(ledger.channels) if ledger.is_open.any() else 0, demand.CHANNEL_DTYPE)
     for index, channel in enumerate(ledger.channels[: len(channels)]):
         is_screened = ledger.mark_screened_tests(channel, is_coupled)
-        if (is_reminder := mark_unit_reminders(channel)).any() and is_unit_in_doubt(ledger, index):
-            is_screened &= ~is_reminder  # No look decides a pair before the doubt has ended.
+        is_reminder = mark_unit_reminders(channel)
+        if is_reminder.any() and (doubtful := list_doubtful_senders(ledger, index)):
+            # No look decides a pair before the doubt has ended, which takes a look at a doubtful sender.
+            is_screened &= ~is_reminder | mark_members(channel.tests["sender"], doubtful)
         if steps:  # A step test must be its sender's first pulse in a hold.
             is_screened &= ~mark_members(channel.tests["sender"], list(steps))
         channel_steps = {sender: x for sender, x in steps.items() if x.channel == index}

@@ -46,18 +46,20 @@ def mark_masked_tests(ledger: Ledger, index: int, sender: int) -> NDArray[np.boo
     return is_masked
 
 
-def is_unit_in_doubt(ledger: Ledger, index: int) -> bool:
-    """Return whether an open pair's next washout may show that a spread has inflated the noise unit."""
-    return not ledger.channels[index].model.noise.calm_scale and any(
-        x.calm_scales and has_masked_response(pair.washouts[index], x)
-        for pair, is_open in zip(ledger.pairs, ledger.is_open.tolist(), strict=True)
-        if is_open and not pair.is_confirmed and index in pair.washouts
-        for x in pair.washouts[index].looks.values()
-    )
+def list_doubtful_senders(ledger: Ledger, index: int) -> list[int]:
+    """Return the open senders whose next washout may show that a spread has inflated the noise unit."""
+    if ledger.channels[index].model.noise.calm_scale:
+        return []
+    return [
+        sender
+        for sender, (pair, is_open) in enumerate(zip(ledger.pairs, ledger.is_open.tolist(), strict=True))
+        if is_open and not pair.is_confirmed and (washout := pair.washouts.get(index))
+        if any(x.calm_scales and has_masked_response(washout, x) for x in washout.looks.values())
+    ]
 
 
 def mark_unit_reminders(channel: ChannelState) -> NDArray[np.bool_]:
-    """Mark the tests that are open only so that the pairs that wait for `is_unit_in_doubt` get decided."""
+    """Mark the tests that are open only so that the pairs that wait for a doubtful sender get decided."""
     tests = channel.tests
     return np.asarray(
         (tests["rule_id"] == RuleId.CALIBRATION) & (tests["deficit"] > 0) & channel.is_calibrated

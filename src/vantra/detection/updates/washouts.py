@@ -28,7 +28,7 @@ from vantra.detection.updates.combination import open_tests, replace_request
 from vantra.detection.washout_lengths import (
     compute_washout_seconds,
     evaluate_release,
-    is_unit_in_doubt,
+    list_doubtful_senders,
     mark_masked_tests,
     mark_unit_reminders,
 )
@@ -312,7 +312,7 @@ def request_washouts(ledger: Ledger, is_cleared: NDArray[np.bool_]) -> NDArray[n
     senders = [x for x in is_cleared.nonzero()[0].tolist() if not ledger.pairs[x].is_washed_out]
     bounds: dict[int, dict[str, Bound]] = {x: {} for x in senders}
     for index, channel in enumerate(ledger.channels if senders else ()):
-        if is_unit_in_doubt(ledger, index):
+        if list_doubtful_senders(ledger, index):
             rows = mark_members(channel.tests["sender"], senders).nonzero()[0]
             is_waiting[channel.tests["sender"][rows]] = True
             # One of them keeps a request, so that they are decided even if the other pair is abandoned.
