@@ -12,7 +12,7 @@ from tests.coordinator.sweep_records import build_verdict
 from vantra.coordinator.maps.undo_recorder import UndoRecorder
 from vantra.coordinator.tasks import run_inline
 from vantra.store.history import RETAINED_FULL_SWEEPS
-from vantra.store.interface import CompactedError, Compare, StoreUnavailableError
+from vantra.store.interface import CompactedError, Compare, Put, StoreUnavailableError
 from vantra.store.memory import MemoryStore
 from vantra.store.placement import compute_group_index
 from vantra.store.snapshot_reads import CursorPin
@@ -71,6 +71,15 @@ async def test_node_with_a_lagging_watch_returns_each_groups_last_save(nodes):
             assert {x.receiver: x.version for x in couplings.outgoing}[receiver] == version
             assert couplings.revision > revision
             revision = couplings.revision
+
+
+async def test_revision_of_a_pair_does_not_decrease_between_groups(nodes):
+    revisions = []
+    for version in range(1, 4):
+        await save_row(nodes[0], "b", build_verdict("a", "b", version=version))
+        await nodes[0].store.commit([], [Put("heartbeat", b"")])
+        revisions += [(await nodes[1].maps.get_pair("a", x)).revision for x in "bcm"]
+    assert revisions == sorted(revisions) and len(set(revisions)) == 3
 
 
 async def test_cursor_omits_the_first_couplings_of_a_group(nodes):

@@ -57,11 +57,12 @@ class MapSnapshot:
     archived_clearances: dict[Pair, Verdict] = field(default_factory=dict)
     has_bounds: bool = True  # False for an archive of format 1.
     archive_id: int | None = None
+    has_all_groups: bool = True
 
     @property
     def revision(self) -> int:
-        """The number that responses show. It rises with each of `revisions`."""
-        return sum(self.revisions)
+        """The number that responses show. Sums of different groups would decrease between two reads."""
+        return sum(self.revisions) if self.has_all_groups else self.revisions[0]
 
     @property
     def data_revisions(self) -> Revisions:
@@ -176,7 +177,11 @@ class MapSnapshots:
             current = {index: page.revision for index, page in zip(indexes, pages, strict=True)}
             revisions = tuple(current.get(index, 0) for index in range(len(stores)))
             if self._group_heads:  # The fleet is read next, so it is not older than any state.
-                revisions = (0, *revisions)
+                is_complete = len(indexes) == len(stores)
+                revisions = (
+                    0 if is_complete else (await self._store.get_range(FLEET_HEAD_KEY)).revision,
+                    *revisions,
+                )
         return await self._open_live_map(revisions, indexes)
 
     async def _open_live_map(self, revisions: Revisions, indexes: Sequence[int]) -> MapSnapshot:
@@ -202,7 +207,10 @@ class MapSnapshots:
                 store_index = index + bool(self._group_heads)
                 last_changes[store_index] = max(last_changes[store_index], entry.revision)
         revisions = tuple(x or y for x, y in zip(revisions, last_changes, strict=True))
-        return MapSnapshot(revisions, fleet, [x.index for x in self._couplings], self._receivers)
+        couplings = [x.index for x in self._couplings]
+        return MapSnapshot(
+            revisions, fleet, couplings, self._receivers, has_all_groups=len(indexes) == len(couplings)
+        )
 
     async def load_last_sweep(self) -> Sweep | None:
         """Return the active sweep, or else the last."""
