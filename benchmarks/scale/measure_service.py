@@ -140,7 +140,8 @@ async def measure_export(client: ApiClient) -> dict[str, float]:
 async def measure_service(
     arguments: argparse.Namespace, any_node: ApiClient, clients: list[ApiClient]
 ) -> None:
-    loop_ids = [loop["id"] for loop in (await any_node.get("/v1/fleet"))["loops"]]
+    while not (loop_ids := [loop["id"] for loop in (await any_node.get("/v1/fleet"))["loops"]]):
+        await asyncio.sleep(SCRAPE_TIMEOUT_SECONDS)  # `vantra load sweep --scenario` applies the fleet.
     random.Random(0).shuffle(loop_ids)
     context, process_count = multiprocessing.get_context("spawn"), arguments.processes
     queue = context.Queue()

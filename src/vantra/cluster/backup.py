@@ -142,7 +142,8 @@ async def load_backup(
     If the store `is_private` to the nodes and has no format, its keys are those of a removed host's workers.
     The content of `groups` is replaced, so `bind_groups(fence)` must raise if one has data of its own.
     """
-    # This imports SciPy and Numba, which would delay each start of a node by a second.
+    # These import SciPy and Numba, which would delay each start of a node by a second.
+    from vantra.coordinator.sweeps.restored_counters import raise_counters
     from vantra.store.migrations import migrate_keys
 
     marker = await control.get(FORMAT_KEY)
@@ -159,6 +160,7 @@ async def load_backup(
         await _commit_fenced(control, fence, [put])
     if next(iterate_pairs(path), None) != _CURRENT_FORMAT_PAIR:  # The steps read every receiver.
         await gather_results(migrate_keys(x, [y]) for x, y in zip(stores, fences, strict=True))
+    await raise_counters(combine_stores(control, groups))
     try:
         await start_new_epoch(combine_stores(control, groups), unix_time)
     except ValueError as error:
