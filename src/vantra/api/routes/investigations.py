@@ -6,6 +6,7 @@ import msgspec
 
 from vantra.api.routing import OPERATORS, READERS, READERS_AND_LOOPS, RequestContext, RouteTable
 from vantra.api.schemas import Identifier, Input
+from vantra.coordinator.maps.directory import resolve_name
 from vantra.protocol.investigations import Investigation, InvestigationRequest, ReceiverFindings, Screening
 from vantra.store.screening import load_screening
 
@@ -68,11 +69,15 @@ async def list_findings(context: RequestContext, query: FindingsQuery) -> list[R
     result, redactor = [], context.redactor
     if query.resource:
         redactor.require_resource(query.resource)
+    topology = (await context.coordinator.fleets.load_current()).topology
+    loop_id = query.loop and resolve_name("loop", query.loop, topology.loops)
     for entry in await context.coordinator.investigations.list_findings(
-        query.loop, query.receiver, query.resource
+        loop_id, query.receiver, query.resource
     ):
         if not redactor.covers_loop(entry.receiver):
-            findings = tuple(filter(None, map(redactor.redact_finding, entry.findings)))
+            redacted = filter(None, map(redactor.redact_finding, entry.findings))
+            # A match of a redacted sender would reveal it.
+            findings = tuple(x for x in redacted if loop_id in (None, x.receiver, *x.senders))
             entry = ReceiverFindings(entry.receiver, entry.investigation_id, findings)
         result += [entry] * (not entry.is_empty)
     return result
