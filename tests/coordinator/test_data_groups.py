@@ -9,7 +9,7 @@ from tests.coordinator.sweep_harness import DAY, HOUR, SweepHarness
 from vantra.coordinator.analysis import detector_service
 from vantra.coordinator.maps.head_relay import BYPASS_SECONDS
 from vantra.fleet.model import Channel
-from vantra.protocol.sweeps import SweepState
+from vantra.protocol.sweeps import SweepPolicy, SweepState
 from vantra.protocol.verdicts import UndecidedReason
 from vantra.simulation.virtual.store import StoreClient
 from vantra.store.fleets import FLEET_HEAD_KEY, FleetRepository
@@ -223,3 +223,16 @@ def test_after_critical_grants_one_node_reads_the_heads_for_all_until_it_fails(h
         assert len(await read_couplings(others)) == 2
         record_critical_grants()
         assert len(await read_couplings(others)) == 1
+
+
+@pytest.mark.parametrize("has_outage", [False, True])
+def test_lowered_budget_ends_the_holds_of_a_running_round(harness, has_outage):
+    @harness.run_script
+    async def run_test():
+        await harness.start_sweep()
+        await harness.wait_until(lambda: harness.plant.get_mode("a") == "hold", "a hold", DAY)
+        if has_outage:
+            await set_group_outage(harness, "b", True)
+        await harness.call_service("sweeps.set_policy", SweepPolicy(weekly_hold_budget_seconds=60))
+        await asyncio.sleep(60)
+        await harness.assert_no_holds(HOUR)

@@ -134,7 +134,10 @@ class SweepDriver:
         )
         for active_round in self._rounds.list_sweep_rounds():
             await self._rounds.cancel_if_disallowed(context, active_round)
-        if isinstance(cluster.store, GroupedStore):  # End the writes of earlier leaders and control records.
+        if isinstance(cluster.store, GroupedStore):
+            if control.active_sweep and self._rounds.list_sweep_rounds():  # The rest needs every group.
+                await self._enforce_budgets(context, await self._rounds.load_ledger(control.active_sweep.id))
+            # End the writes of earlier leaders and control records.
             await run_until_first_returns(
                 wait_for_change(cluster, control_guard), revoke_stale_fences(cluster.store)
             )
@@ -306,15 +309,18 @@ class SweepDriver:
         joined -= set(sweep.scope.loops)  # A retest that was added later may name them.
         return sum(len(row - joined) for receiver, row in senders.items() if receiver not in joined)
 
+    async def _enforce_budgets(self, context: SweepContext, active_rounds: list[ActiveRound]) -> None:
+        rules = SweepRules(context.control.policy, self._rounds.ledger)
+        for active_round in active_rounds:
+            if await self._cluster.run_blocking(rules.exceeds_budget, active_round.index.plan):
+                await self._rounds.cancel_round(active_round)
+
     async def _run_components(
         self, context: SweepContext, publisher: ProgressPublisher, active_rounds: list[ActiveRound]
     ) -> None:
         """Return when no round is left and, unless the sweep is cancelled, no open pair."""
         cluster, sweep, ledger = self._cluster, publisher.sweep, self._rounds.ledger
-        rules = SweepRules(context.control.policy, ledger)
-        for active_round in active_rounds:
-            if await cluster.run_blocking(rules.exceeds_budget, active_round.index.plan):
-                await self._rounds.cancel_round(active_round)
+        await self._enforce_budgets(context, active_rounds)
         is_running = sweep.state is SweepState.RUNNING
         if (
             is_running
