@@ -6,13 +6,13 @@ from typing import NamedTuple
 import numpy as np
 
 from vantra.detection.arrays import BoolArray, IndexArray, mark_members
-from vantra.detection.channel import CERTAIN_SCORE, ChannelState
+from vantra.detection.channel import CERTAIN_SCORE, STRONG_MULTIPLE, ChannelState
 from vantra.detection.evidence import ObservedResponse, PairEvidence, Table
 from vantra.detection.model.look_assessment import MAX_REFERENCE_COUNT
 from vantra.detection.model.looks import History
 from vantra.detection.model.measurement import Measurement
 from vantra.fleet.model import Loop
-from vantra.protocol.verdicts import Verdict
+from vantra.protocol.verdicts import Effect, Verdict
 
 
 class PairContext(NamedTuple):
@@ -100,11 +100,20 @@ def list_dated_tests(verdict: Verdict) -> list[tuple[str, int]]:
     return [x for x in tests if list_response_times(verdict, *x)]
 
 
+def _is_certain(effect: Effect) -> bool:
+    """The error of a large effect includes the pulses at other hours, in which it was absent.
+
+    So such an effect is certain whatever its error, unless it is extrapolated beyond its pushes.
+    """
+    is_reached = (effect.lag_seconds or 0.0) <= (effect.longest_push_seconds or 0.0)
+    is_large = effect.min_effect is not None and abs(effect.effect) >= STRONG_MULTIPLE * effect.min_effect
+    return (is_large and is_reached) or abs(effect.effect) > CERTAIN_SCORE * effect.effect_error
+
+
 def list_response_times(verdict: Verdict, channel_id: str, probe: int) -> list[float]:
     """Return when the sweep of `verdict` saw a test's response, or nothing if that response is uncertain."""
     for index, effect in enumerate(verdict.list_effects()):
-        is_certain = not index or abs(effect.effect) > CERTAIN_SCORE * effect.effect_error
-        if is_certain and (effect.channel, effect.probe_index) == (channel_id, probe):
+        if (effect.channel, effect.probe_index) == (channel_id, probe) and (not index or _is_certain(effect)):
             return [start for start, _ in verdict.evidence_spans] or [verdict.decided_at]
     return []
 
