@@ -45,6 +45,8 @@ The sweep of `integrating_channels.py` was still running at its limit of 14 hour
 
 ## What remains
 
+[Saturated channels](saturated-channels.md) and [single pulses](single-pulses.md) have later work on the first, second and fourth items. A counter with frequent regular wraps is now recognized.
+
 - A latch or a tank that the sender's own trials have left at its limit shows no response to any later push, and is cleared. A tank at one limit can hide the harmful probe.
 - Two step tests on a cycling channel can agree by their phase, and then list a size that is far too large with a small error. That is the likely cause of the worst sizes behind thermostats.
 - A slow gauge that its own loop does not move can still be listed as a rate.

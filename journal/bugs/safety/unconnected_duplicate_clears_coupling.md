@@ -14,6 +14,9 @@ On one machine, a process that runs trials without a session binds an abstract s
 
 **Still open.** A process in another network namespace that never connects leaves no trace. Each message that any node gets is the same as for a sender whose push has no effect on any channel, and such a pair must be cleared. So does one with another credential and no `ca_file`. The remedy is `read_parameters`.
 
+**Tried: the sender's own channels.** In ideal sweeps of 3 loops with ten kinds of noise, a second writer undid every push of one loop, or kept exploring, from the second sweep on. That loop's own lag, which the first sweep had verified, was then missing in 40 of 40 runs, and in none of 80 other loops.
+So the evidence exists where a loop moves its own channel and has had one sound sweep. It is not used: it lies in the sender's state as a receiver, and would have to withdraw the clearances of all other receivers. It also shows neither a duplicate from the first sweep on, nor the single writes of [K5](../agent/K5.md).
+
 **Cost.** Fields with defaults in `Hello`, the presence and `Absence`. A tuner that starts while it cannot reach the cluster causes one scan of its neighbours' verdicts.
 
 **Tests.** `tests/agent/test_local_duplicates.py` and `tests/coordinator/test_agent_reports.py`, where `test_process_that_never_connects_clears_no_coupling_without_a_readback` is expected to fail.
