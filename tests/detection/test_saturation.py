@@ -81,9 +81,9 @@ def test_sender_that_failed_three_trains_amid_excursions_is_undecidable(failure_
     assert isinstance(saturation.evaluate_rule(channel, [0]).get(0), Undecidable) == expected
 
 
-@pytest.mark.parametrize("is_confirmed", [False, True])
-def test_shifts_that_a_confirmed_neighbor_can_cause_keep_no_pair_open(is_confirmed):
+@pytest.mark.parametrize(("size", "is_confirmed"), [(0.0, False), (30.0, False), (30.0, True)])
+def test_shifts_that_another_sender_can_cause_keep_no_pair_open(size, is_confirmed):
     hold, channel = Hold(width=12), build_channel()
     hold.is_cleared(channel, 30.0 * (hold.times > hold.edges[0].mean()) + 0.3 * hold.draw_noise(0))
-    channel.model.neighbors[1] = Neighbor(size=30.0, is_confirmed=is_confirmed)
-    assert bool(saturation.evaluate_rule(channel, [0])) != is_confirmed
+    channel.model.neighbors[1] = Neighbor(size=size, is_confirmed=is_confirmed)
+    assert bool(saturation.evaluate_rule(channel, [0])) != bool(size)

@@ -26,7 +26,6 @@ from vantra.protocol.verdicts import HOUR_SECONDS, UndecidedReason
 MIN_LIMIT_SECONDS = HOUR_SECONDS  # The peak of a daily cycle is as flat as a limit for less than this time.
 MEDIAN_LENGTH = 5  # Readings. A shift lasts for over half of them.
 TRANSIENT_TIME_CONSTANTS = 5.0
-KNOWN_SIZE_FACTOR = 2.5  # Two opposite pulses of a confirmed sender move the level by twice its effect.
 TAIL_TRIALS = 3  # A shift this long after a pulse still belongs to it.
 # A latch is suspected from this many pulses with a shift, and this ratio to the channel's other shifts.
 MIN_SHIFT_COUNT, MIN_SHIFT_RATIO = 2, 2
@@ -61,9 +60,7 @@ def _find_shifts(channel: ChannelState) -> tuple[list[_Hold], float]:
     if not channel.configuration.min_effect_absolute:  # Shifts inflate the noise unit.
         scale = max(measure_quiet_scale([x for _, x in readings]), channel.model.sensor.quantum / 2)
         size = min(size, max(channel.settings.min_effect * scale, size / STRONG_MULTIPLE))
-    # The edges of a confirmed response can lie in any other sender's pulses.
-    known_sizes = [x.largest_size for x in channel.model.neighbors.values() if x.is_confirmed]
-    size, holds = max(STRONG_MULTIPLE * size, KNOWN_SIZE_FACTOR * max(known_sizes, default=0.0)), []
+    size, holds = STRONG_MULTIPLE * size, []
     seconds = (
         lag.delay + TRANSIENT_TIME_CONSTANTS * lag.time_constant + MEDIAN_LENGTH * channel.period_seconds
     )
@@ -153,7 +150,10 @@ def evaluate_rule(fit: ChannelState, history: Collection[int]) -> dict[int, Meas
     """Return the objections to a clearance of the senders in `history`, by sender."""
     if result := _examine_ramp(fit):
         return dict.fromkeys(history, result)
-    if not fit.model.segments:
+    # Another sender's response, confirmed or not, can put shifts and failed trains into any sender's pulses.
+    responding = {sender for sender, x in fit.model.neighbors.items() if x.largest_size}
+    history = [x for x in history if responding <= {x}]
+    if not (history and fit.model.segments):
         return {}
     holds, min_size = _find_shifts(fit)
     senders = history if any(len(x.shift_times) for x in holds) else ()
