@@ -39,4 +39,19 @@ traces about double. [A later run](counters-and-levels.md#results) found the sam
 - Sizes from raw readings and from paired trains are rough, unless [step tests](counters-and-levels.md) replace them.
 - Real traces cost about 60% more than in the release, since the rule must bound a change of their bursts.
 
+## Later comparisons with the release
+
+| benchmark | release | 87fea58a | later |
+| --- | --- | --- | --- |
+| 12 real traces, seeds 21 to 23: loop-hours; missed of 180 | 632; 1 | | 742; 0 (6bf2fdfb) |
+| The same, seeds 24 to 26 | 603; 0 | | 721; 4 (ce746a67) |
+| 630 contract couplings at their smallest size, seed 9601: missed, missized, false | 3, 21, 0 | 9, 25, 1 | 4, 38, 0 (84d9645a) |
+| The same, seed 9602 | 10, 16, 0 | | 9, 24, 0 (ce746a67) |
+
+The traces cost 901 before the shorter washouts and looks at spikes. Excluding that a push adds excursions to a fifth of the readings takes about 20 pushed readings, against 4 for a first look. Without this rule, ten of the traces
+cost 413 instead of 573, and the release 441. The two disk traces then cost 615 instead of 328, mostly under the delay rule. One wide pulse for each request, instead of several with gaps, cost 1,739 in all.
+
+Sizes in the contract cases are still worse than the release's. On seed 9601 the stated errors were about equal, at a median of 11% against 10%, so a small change of the noise moves many sizes past 25%. The cause was not found.
+Switching off the saturation rule and the check of single pulses left four of the five cases that were repeated unchanged.
+
 The other guards became [independent rules](independent-rules.md).
