@@ -4,7 +4,7 @@
 
 | change | reason |
 | --- | --- |
-| A calm receiver records only the last 24 readings of a washout. | The pulse after a washout decides. It still records all of it if the reverse pair is open, or once a response has shown. |
+| A calm receiver records only the last 24 readings of a washout. | The pulse after a washout decides. It still records all of it if the reverse pair is open, if its channel loses readings, or once a response has shown. |
 | A look at a coincident spike waits for no long delay, and that of a partial probe has four readings. | A spike has shown its fall. With one reading a look, a test stayed open for up to 24 rounds. |
 | A pair's second attempt may get a [loan](false-alarm-pool.md). | A retry needed a much longer train, for which all relays held. P6 is unchanged, since a loan is debited in the same way. |
 | A failed aligned train of a strong response does not halve the assumed size. | A relay or one bad reading can fail it. |
@@ -23,6 +23,9 @@ Ideal sweeps of `generate_scenario.py --seed 33002`, one run each. That seed was
 | All | 3,243 | 3,052 |
 | Sweep hours | 35.5 | 35.4 |
 | Most rounds with an `event_rate` look, of the five worst pairs | 17 to 22 | 8 to 16 |
+
+Whole simulations of six new seeds (34021 to 34026), one run each, cost 2,906 loop-hours in the mean before and 2,741 after. They took 30 and 29 hours.
+Other changes of the detector lie between those runs. The varied fleet 34001 went from 3,230 to 1,835 loop-hours and from 147 to 69 hours, and 34007 from 786 to 817 loop-hours.
 
 The shorter washout has a price. In 70 runs with a small response that is released late, 14 were cleared instead of 13. The stated bound missed 4 of those, and 6 before, because it now uses half of the miss rate.
 

@@ -29,6 +29,7 @@ MAX_CAP_FRACTION = 0.6  # Of a repeated washout. The rest of a hold is needed to
 PLANNED_CAP_FRACTION = 0.96  # The planner keeps slack below a cap, and rounds to cells.
 MAX_LOOK_COUNT = 3  # After washouts and without a response. Later looks need none, even if the level changes.
 MAX_SETTLING_HOLD_COUNT = 2  # A sweep's first holds, in which all loops take part, and one more for a fault.
+MIN_READING_FRACTION = 0.85  # Of the scheduled readings, on a channel that records only a washout's end.
 MAX_CALM_UNIT_RATIO = 2.0  # Of the noise unit to the noise between spikes, on a channel without a load.
 
 
@@ -136,6 +137,11 @@ def compute_washout_reference(ledger: Ledger, index: int, sender: int) -> float:
     has_rise = has_any_response(washout) or any(x.response_count for x in washout.looks.values())
     has_load = noise.lines or noise.unit > MAX_CALM_UNIT_RATIO * channel.quiet_scale
     is_irregular = has_load or channel.model.sensor.isolated_values or channel.is_level
+    sensor = channel.model.sensor
+    # The last part of a washout would have too few readings.
+    is_irregular = is_irregular or (
+        sensor.reading_count < MIN_READING_FRACTION * sensor.sampled_seconds / channel.period_seconds
+    )
     if has_rise or is_irregular or pair.is_confirmed or washout.missed_count:
         return math.inf
     return math.inf if _needs_whole_washout(ledger, index, sender) else PRECISE_COUNT * channel.period_seconds
