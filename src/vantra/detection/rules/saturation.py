@@ -131,6 +131,11 @@ def _examine_ramp(channel: ChannelState) -> MeasurementRequest | Undecidable | N
         return None
     if abs(ramp.rate) * channel.horizon_seconds < STRONG_MULTIPLE * channel.min_effect:
         return None
+    # A slow response to a confirmed sender resembles a ramp, and its end a limit.
+    neighbors, last = channel.model.neighbors, channel.model.ramp.previous or ramp
+    sizes = (y.size for x, y in neighbors.items() if y.is_confirmed and not channel.is_misdescribed(x))
+    if not channel.is_level and abs(last.level - ramp.level) < max(sizes, default=0.0):
+        return None
     if span[1] - span[0] > MIN_LIMIT_SECONDS:
         return Undecidable(UndecidedReason.IRREGULAR_RESPONSE)
     return MeasurementRequest(RuleId.SATURATION, width_seconds=channel.horizon_seconds)
