@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from vantra.coordinator.maps.change_rules import MIN_CHANGE_FRACTION
 from vantra.coordinator.maps.effects import SIGNIFICANT_STANDARD_ERRORS
 from vantra.diagnosis.cases import compute_harm
-from vantra.diagnosis.limits import EXCEEDANCE_PROBABILITIES, MIN_EXCESS_FRACTION
+from vantra.diagnosis.limits import EXCEEDANCE_PROBABILITIES
 from vantra.fleet.topology import Topology
 from vantra.protocol.diagnoses import UNDECIDED_REASON, ChannelDiagnosis, DiagnosisRecord
 from vantra.protocol.verdicts import MAX_AMPLITUDE_VARIATION, Effect, UndecidedReason, Verdict
@@ -23,6 +23,8 @@ PUSH_TOLERANCE_FRACTION = 0.02
 MAX_TOLERANCES = max(EXCEEDANCE_PROBABILITIES)  # Of the harm within a limit.
 # Of a curve's rise beyond a limit, in the outer half. A line has twice that, and a curve that saturates less.
 MIN_RISE_FRACTION = 0.25
+# Of a verdict's effect: midway between a gain that varies by 5% and an onset that moves by 10% of the push.
+MIN_ONSET_EXCESS_FRACTION = 0.075
 
 
 def exceeds_curves(topology: Topology, diagnosis: DiagnosisRecord, verdict: Verdict) -> bool:
@@ -46,7 +48,7 @@ def exceeds_curves(topology: Topology, diagnosis: DiagnosisRecord, verdict: Verd
             if max(verdict.amplitude, verdict.get_probe_amplitude(effect.probe_index)) < 1:
                 continue  # An actuator may have rounded the push to a larger one.
             margin = max(
-                MIN_EXCESS_FRACTION * abs(effect.effect),
+                MIN_ONSET_EXCESS_FRACTION * abs(effect.effect),
                 SIGNIFICANT_STANDARD_ERRORS * math.hypot(error, interaction_error),
             )
             if excess > margin and _may_start_within_limits(diagnosis, channel, push, excess):
