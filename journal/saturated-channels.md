@@ -42,10 +42,11 @@ The rule took 4% of the analyses' CPU time before it skipped the median of holds
 | Each shift outside a pulse counts against the sender | A thermostat that started in six pulses stopped after each of them, and was cleared. The shift after one in a pulse is now neutral. |
 | A chance of 1%, and three times as many shifts inside as outside | It missed both latches, whose pulses filled a third of the holds. |
 | All shifts count | The edges of a confirmed neighbour, read late through staggered scrapes, ended an uncoupled pair. |
-| Only shifts above 2.5 times the largest confirmed effect count | A neighbour that was not confirmed yet did the same, and three generated fleets of 400 loops left 1 to 4 pairs undecided. The shifts and the failed trains now count only if no other sender has shown a response. |
+| Only shifts above 2.5 times the largest confirmed effect count | A neighbour that was not confirmed yet did the same. |
+| A ramp counts on any channel | Three generated fleets of 400 loops left 1 to 4 pairs undecided, which fleets of 100 loops had not shown. The whole rule now applies only if no other sender has shown a response, and a ramp only without a slow own transient. |
 
 ## What remains
 
 A latch that moves once, and a tank that reaches its limit within two holds or without a steady ramp, are cleared. Treating every single early shift as a latch would leave a pair undecided for each deployment or restart of a real service.
-So is a latch on a channel where another sender has shown a response, even a false one: after that restriction, seeds 11121 and 11211 were cleared again, and the four plants from seed 31000 that had ended as `irregular_response` still did. The whole block was not run again.
+So is a latch on a channel where another sender has shown a response, even a false one: after the restriction of the shifts, seeds 11121 and 11211 were cleared again, and the four plants from seed 31000 that had ended as `irregular_response` still did. The whole block was not run again.
 An uncoupled sender on a full tank gets no verdict either.

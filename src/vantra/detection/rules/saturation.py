@@ -24,6 +24,7 @@ from vantra.experiment.trains import PAIRED_PROBES
 from vantra.protocol.verdicts import HOUR_SECONDS, UndecidedReason
 
 MIN_LIMIT_SECONDS = HOUR_SECONDS  # The peak of a daily cycle is as flat as a limit for less than this time.
+MAX_OWN_LAG_TRIALS = 1.5  # A slower own transient resembles a ramp in a short hold.
 MEDIAN_LENGTH = 5  # Readings. A shift lasts for over half of them.
 TRANSIENT_TIME_CONSTANTS = 5.0
 TAIL_TRIALS = 3  # A shift this long after a pulse still belongs to it.
@@ -131,10 +132,7 @@ def _examine_ramp(channel: ChannelState) -> MeasurementRequest | Undecidable | N
         return None
     if abs(ramp.rate) * channel.horizon_seconds < STRONG_MULTIPLE * channel.min_effect:
         return None
-    # A slow response to a confirmed sender resembles a ramp, and its end a limit.
-    neighbors, last = channel.model.neighbors, channel.model.ramp.previous or ramp
-    sizes = (y.size for x, y in neighbors.items() if y.is_confirmed and not channel.is_misdescribed(x))
-    if not channel.is_level and abs(last.level - ramp.level) < max(sizes, default=0.0):
+    if not channel.is_level and channel.own_lag.time_constant > MAX_OWN_LAG_TRIALS * channel.trial_seconds:
         return None
     if span[1] - span[0] > MIN_LIMIT_SECONDS:
         return Undecidable(UndecidedReason.IRREGULAR_RESPONSE)
@@ -153,11 +151,11 @@ def _list_refuted_senders(channel: ChannelState) -> set[int]:
 
 def evaluate_rule(fit: ChannelState, history: Collection[int]) -> dict[int, MeasurementRequest | Undecidable]:
     """Return the objections to a clearance of the senders in `history`, by sender."""
-    if result := _examine_ramp(fit):
-        return dict.fromkeys(history, result)
-    # Another sender's response, confirmed or not, can put shifts and failed trains into any sender's pulses.
+    # Another sender's response, confirmed or not, can cause a ramp, shifts and failed trains.
     responding = {sender for sender, x in fit.model.neighbors.items() if x.largest_size}
     history = [x for x in history if responding <= {x}]
+    if result := _examine_ramp(fit):
+        return dict.fromkeys(history, result)
     if not (history and fit.model.segments):
         return {}
     holds, min_size = _find_shifts(fit)
