@@ -58,3 +58,8 @@ week 5 all but one, and by week 7 all. On a second plant, at 74581f1c, all had o
 - Under a budget, couplings cost clearances: the 100 loops get 748 verdicts instead of 2,664 in their first week. The readings of the others carry over.
 - A retest that joins a sweep gets rounds of its own if there is a reserve, so a large one delays the sweep.
 - `vantra plan` and the forecast do not know the rationing.
+
+## Checked again
+
+At 507ed4dc, the 24 loops on a real node confirmed 17 of their 17 couplings in the first sweep under the budget of 2%, and 15 at 87fea58a with another seed. In seven weekly sweeps in virtual time, 165, 539 and then all 552 pairs
+had a verdict, and all 17 couplings from the second week on. After the sixth and the seventh, no verdict was older than the previous sweep.

@@ -41,3 +41,27 @@ Ideal sweeps of new fleets of 100 loops, at 5ed994ea. **The second week costs 98
 | seed | 6161 | 6162 | 6163 | 6164 |
 | --- | --- | --- | --- | --- |
 | Week 1; week 2 | 782; 700 | 652; 703 | 747; 753 | 730; 707 |
+
+## A second attempt
+
+We looked again for what a second week could reuse, and built nothing, because no candidate reaches the target. These are ideal sweeps of 100 loops at 9cfef0be, without a missed or a false coupling.
+
+| held loop-hours, seeds 33001 to 33003 | week 1 | week 2 |
+| --- | --- | --- |
+| Each seed | 693; 723; 655 | 614; 701; 660 |
+| First looks, mean | 310 | 276 |
+| Retests of the mean | 100 | 123 |
+| Washouts, coincidences, delays, second looks and idle time | 123 | 132 |
+| Confirmations | 126 | 106 |
+| Sizing and further effects | 31 | 23 |
+| **Mean** | **690** | **658, or 95%** |
+
+The same fleets gave 103% a few commits earlier, and two others 105% and 106% at 87fea58a. No change in between concerns later sweeps, so the differences are chance, and **the target is still missed**.
+Screening alone costs 77% of a first week. Known noise shortens the first looks, but their retests take most of that back.
+
+| candidate | why it was not built |
+| --- | --- |
+| Keep last week's washouts | A late release that is new has the readings of an uncoupled pair. Only a washout of this sweep finds it. |
+| Keep last week's sizes, or lower the odds of a slow part | At most 3% here. It misses slow parts that are new, and keeps those that the earlier sweep missed. |
+| A known coupling's train as the first look of its probe | Estimated at 3% to 5%. A suspect would need a noise unit and a loan before its first look. |
+| Randomize the first looks, so that they confirm known couplings | Five shams in a hold of 18 pulses add 28% to the first looks, which is most of what the confirmations cost. |

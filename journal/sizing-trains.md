@@ -28,7 +28,7 @@ What remains is a relay that cancels a real slow part to within that tolerance. 
 ## One pulse instead of a train, on a busy lock
 
 On one feed of 150 loops, 62 sizing trains took 19.5 of the lock's 106 hours, and the last 13 hours of the sweep. Nearly all refuted a slow part of 300 s. A train keeps its locks during its neutral cells,
-so the planner [tried](sizing-pulses.diff) one pulse of 1.5 cells, with other senders in its references. One pulse refutes less, so more were repeated, and as a screening request it also holds the noisy neighbours. It was rejected.
+so the planner tried one pulse of 1.5 cells, with other senders in its references. One pulse refutes less, so more were repeated, and as a screening request it also holds the noisy neighbours. It was rejected then, and [adopted](saturated-locks.md) once other jobs were left to fill its references.
 
 | ideal sweeps from one state, one run each | sizing experiments | their hours of the lock | their held loop-hours | sweep hours |
 | --- | --- | --- | --- | --- |
