@@ -43,10 +43,13 @@ def draw_requests(scenario: Scenario, first: SimulationResult, seed: int) -> lis
     coupled, uncoupled = ([x for x in first.verdicts if x.coupled is value] for value in (True, False))
     pairs = [*rng.sample(coupled, min(2, len(coupled))), *rng.sample(uncoupled, min(1, len(uncoupled)))]
     senders = sorted({x.sender for x in coupled})
+    resources = {x.id: set(x.resources) for x in loops}
+    shared = {name for x in first.verdicts for name in resources[x.sender] & resources[x.receiver]}
+    resource = next(x.id for x in reversed(scenario.fleet.resources) if x.id in shared)
     return [
         *(("retest of a pair", PairScope(pairs=((x.sender, x.receiver),))) for x in pairs),
         ("retest of a loop", PairScope(loops=(rng.choice(loops).id,))),
-        ("retest of a resource", PairScope(resources=(scenario.fleet.resources[-1].id,))),
+        ("retest of a resource", PairScope(resources=(resource,))),
         *(
             ("diagnosis of a sender", DiagnosisRequest((x,)))
             for x in rng.sample(senders, min(2, len(senders)))

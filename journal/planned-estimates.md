@@ -17,9 +17,17 @@ each channel's noise spectrum, lag and dropout, and each coupling's effects. A t
 
 On the tuning seeds 1, 2, 4, 6 and 8, with the planner of 87fea58a, 33 of 39 retests and diagnoses were within a factor of 1.5 in both cost and duration. About 20 of the old estimates were, in cost alone.
 
+## On new fleets
+
+`python -m benchmarks.estimates` at ce746a67, seeds 35000 to 35004 and the first requests of 35005 and 35006: 39 of 52 estimates were within a factor of 1.5 in cost and duration, and 43 in cost.
+The target of 80% is missed for both together. [The guide](../docs/costs.md#measured-results) has the table. The misses were not traced.
+
+- No retest of a resource that took over 400 loop-hours was estimated high enough: 0.38 to 0.78 in cost, and 0.38 to 0.64 in duration.
+- The benchmark applies no timeout. Two dry runs exceeded a real node's, and both were misses.
+
 ## A second sweep
 
-It is priced at the first sweep's cost. On small varied fleets that is often too high, since the first sweep also learns the noise and the lags: the second cost 0.55 to 1.01 of the first
+It is priced at the first sweep's cost. On the five new fleets, that was 0.94 to 1.22 times the real one. On some it is too high, since the first sweep also learns the noise and the lags: the second cost 0.55 to 1.01 of the first
 on seeds 2, 4 and 8. The third cost 1.10 and 1.17 of the second.
 
 The requests that open a sweep do not predict that ratio. On the three fleets, they changed by factors of 1.18, 0.52 and 0.70. A dry run of a whole sweep takes minutes.
