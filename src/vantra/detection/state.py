@@ -35,6 +35,7 @@ from vantra.detection.updates.further_probes import drop_released_readings
 from vantra.detection.updates.response_times import PairContext
 from vantra.detection.updates.segments import SegmentBuilder, ValidatedSegment
 from vantra.detection.updates.washouts import (
+    count_interrupted_hold,
     count_missed_washout,
     list_released_tests,
     record_washouts,
@@ -165,10 +166,12 @@ class _HoldAnalyzer:
         """An owner who vetoes more often than a washout lasts must not keep a pair open."""
         if not (self.observation.abort_reason or self.voids):
             return
-        ledger, is_vetoed = self.ledger, dict[int, bool]()
+        ledger, is_vetoed, interrupted = self.ledger, dict[int, bool](), set[int]()
         for experiment in self.context.round_index.list_reaching_experiments(ledger.loop.id):
             sender = ledger.sender_indexes.get(experiment.sender)
             reasons = {self.observation.abort_reason, self.voids.get(experiment.id)} - {None}
+            if sender is not None and sender not in self.measured_senders and reasons:
+                interrupted.add(sender)
             is_planned = self.hold.start < experiment.start < self.hold.end and not experiment.design
             is_planned &= experiment.sender in self.hold.retested_senders
             if sender is not None and sender not in self.measured_senders and is_planned and reasons:
@@ -177,6 +180,8 @@ class _HoldAnalyzer:
                 is_vetoed[sender] = has_left or is_vetoed.get(sender, False)
         for sender in is_vetoed:
             count_missed_washout(ledger.pairs[sender], is_vetoed[sender])
+        for sender in interrupted:
+            count_interrupted_hold(ledger.pairs[sender])
 
     def _charge_aborted_trains(self) -> None:
         """Spend the level of each train that was granted, and then voided for a selective reason."""

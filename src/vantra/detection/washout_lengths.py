@@ -28,6 +28,8 @@ from vantra.experiment.trains import MIN_CELL_COUNT
 MAX_CAP_FRACTION = 0.6  # Of a repeated washout. The rest of a hold is needed to measure a response.
 PLANNED_CAP_FRACTION = 0.96  # The planner keeps slack below a cap, and rounds to cells.
 MAX_LOOK_COUNT = 3  # After washouts and without a response. Later looks need none, even if the level changes.
+# After this many holds, a response without a known release gets the ordinary washout, after which it showed.
+MAX_INTERRUPTED_COUNT = 8
 MAX_SETTLING_HOLD_COUNT = 2  # A sweep's first holds, in which all loops take part, and one more for a fault.
 MIN_READING_FRACTION = 0.85  # Of the scheduled readings, on a channel that records only a washout's end.
 MAX_CALM_UNIT_RATIO = 2.0  # Of the noise unit to the noise between spikes, on a channel without a load.
@@ -96,7 +98,7 @@ def compute_washout_seconds(ledger: Ledger, index: int, sender: int, is_longest:
     margin = SETTLED_COUNT * channel.period_seconds
     if has_response and washout.release_seconds:
         longest_seconds = min(longest_seconds, max(seconds, washout.release_seconds + margin))
-    elif not is_longest:
+    elif not is_longest or washout.interrupted_count >= MAX_INTERRUPTED_COUNT:
         longest_seconds = seconds
     elif not has_response:
         release = max(MAX_RELEASE_TRIALS * channel.trial_seconds, ledger.settings.max_release_seconds or 0.0)

@@ -58,6 +58,12 @@ def count_missed_washout(pair: PairEvidence, is_vetoed: bool) -> None:
             washout.missed_count += TRANSIENT_WEIGHT
 
 
+def count_interrupted_hold(pair: PairEvidence) -> None:
+    """Count a hold with any experiment of the pair's sender that gave no result."""
+    for washout in pair.washouts.values():
+        washout.interrupted_count += has_any_response(washout)
+
+
 def _score_returns(washout: Washout, looks: WashoutLooks) -> float:
     """Return the log-likelihood ratio that the probe, and not chance, ends the calm of its washouts."""
     chance = min(RISE_COUNT * (washout.onset_count + 0.5) / (washout.reading_count + 1), RETURN_PROBABILITY)
