@@ -70,7 +70,7 @@ class ReceiverUpdater:
                 continue
             if await repository.claim_shard(start, self.compares):
                 await self.open_receivers(topology, loop_ids[start : start + SHARD_SIZE], sweep)
-            else:
+            elif start + SHARD_SIZE < len(loop_ids):
                 claimed_starts = await repository.list_later_claims(start)
 
     async def open_receivers(self, topology: Topology, receiver_ids: Sequence[str], sweep: Sweep) -> None:
