@@ -13,6 +13,7 @@ HOUR = 3600
 def build_verdict(hours):
     """It was confirmed on "heat" at `hours`, and also lists an effect on "latency"."""
     fields = {"probe_index": 0, "effect": 15.0, "effect_error": 0.3, "min_effect": 2.0}
+    fields |= {"lag_seconds": None, "longest_push_seconds": None}
     return SimpleNamespace(
         channel="heat",
         probe_index=0,

@@ -4,6 +4,10 @@ import pytest
 
 from tests.detection.response_plant import TRIAL_SECONDS, Response, ResponseSweep
 from tests.detection.test_washouts import WITHIN_TRIALS
+from vantra.detection.evidence import Washout, WashoutLooks
+from vantra.detection.ledger import Ledger
+from vantra.detection.updates.washouts import count_interrupted_hold
+from vantra.detection.washout_lengths import MAX_INTERRUPTED_COUNT, compute_washout_seconds
 from vantra.fleet.model import Settings
 from vantra.planning.rounds.planner import LoopConstraint
 from vantra.protocol.verdicts import UndecidedReason
@@ -58,3 +62,17 @@ def test_clearance_after_only_short_holds_rules_out_no_late_release():
     sweep = ResponseSweep("ab", [], 0)
     sweep.constraints = dict.fromkeys("ab", LoopConstraint(remaining_hold_seconds=16 * TRIAL_SECONDS))
     assert [x.bounds[0].release_seconds for x in sweep.run_rounds(30).values()] == [0, 0]
+
+
+def test_interruptions_shorten_the_washout_of_a_response_without_a_known_release():
+    sweep = ResponseSweep("ab", [], 0, settings=Settings(max_hold_seconds=5400))
+    sweep.run_rounds(1)
+    ledger = Ledger(sweep.topology, sweep.states["b"])
+    washout = ledger.pairs[0].washouts[0] = Washout(looks={0: WashoutLooks(count=1, response_count=1)})
+    lengths = []
+    for _ in range(MAX_INTERRUPTED_COUNT + 1):
+        lengths.append(compute_washout_seconds(ledger, 0, 0))
+        count_interrupted_hold(ledger.pairs[0])
+    assert min(lengths[:-1]) >= 2700 and 900 <= lengths[-1] <= 1100
+    washout.release_seconds = 2000.0
+    assert compute_washout_seconds(ledger, 0, 0) > 2000
