@@ -43,7 +43,7 @@ The rule took 4% of the analyses' CPU time before it skipped the median of holds
 | A chance of 1%, and three times as many shifts inside as outside | It missed both latches, whose pulses filled a third of the holds. |
 | All shifts count | The edges of a confirmed neighbour, read late through staggered scrapes, ended an uncoupled pair. |
 | Only shifts above 2.5 times the largest confirmed effect count | A neighbour that was not confirmed yet did the same. |
-| A ramp counts on any channel | Three generated fleets of 400 loops left 1 to 4 pairs undecided, which fleets of 100 loops had not shown. The whole rule now applies only if no other sender has shown a response, and a ramp only without a slow own transient. |
+| A ramp counts on any channel | Three generated fleets of 400 loops left 1 to 4 pairs undecided, which fleets of 100 loops had not shown. The whole rule now applies only if no other sender has shown a response, and a ramp only without a slow own transient. Two of those fleets were run again, and the rule requested nothing. |
 
 ## What remains
 
