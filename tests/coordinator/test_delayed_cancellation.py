@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from tests.coordinator.sweep_harness import SweepHarness
+from tests.coordinator.sweep_harness import HOUR, SweepHarness
 from vantra.coordinator.sweeps import batch_sharing
 from vantra.coordinator.sweeps.receiver_changes import ReceiverChanges
 from vantra.protocol.sweeps import SweepState
@@ -21,16 +21,16 @@ def test_delayed_request_closes_no_pair_that_nodes_open_during_an_election(monke
         requests.append(request)
         return await handle_abandonment(changes, request)
 
-    async def block_after_cancellation(repository, control, *arguments):
-        revision = await save_control(repository, control, *arguments)
-        if control.sweep and control.sweep.state is SweepState.CANCELLED:
-            is_cancelled.set()
-            await asyncio.Event().wait()  # The test ends this process.
-        return revision
+    async def signal_cancellation(repository, control, *arguments):
+        try:
+            return await save_control(repository, control, *arguments)
+        finally:  # The watch of the record may cancel the step before the response arrives.
+            if control.sweep and control.sweep.state is SweepState.CANCELLED:
+                is_cancelled.set()
 
     monkeypatch.setattr(batch_sharing, "MIN_SHARED_COUNT", 1)
     monkeypatch.setattr(ReceiverChanges, "_handle_abandonment", record_request)
-    monkeypatch.setattr(SweepRepository, "save_control", block_after_cancellation)
+    monkeypatch.setattr(SweepRepository, "save_control", signal_cancellation)
 
     @harness.run_script
     async def run_test():
@@ -47,7 +47,7 @@ def test_delayed_request_closes_no_pair_that_nodes_open_during_an_election(monke
             ),
         )
         await harness.call_service("sweeps.cancel_sweep")
-        await is_cancelled.wait()
+        await asyncio.wait_for(is_cancelled.wait(), HOUR)
         await harness.start_fault("crash", "coordinator", leader.id)
         sweep = await harness.send_request(other, lambda x: x.sweeps.start_sweep("test"))
         await asyncio.sleep(1)
