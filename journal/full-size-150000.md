@@ -1,5 +1,7 @@
 # 150,000 loops on eight nodes, and the throughput of 5 and 20
 
+[Later runs with data groups](full-size-data-groups.md) supersede these figures.
+
 ## The questions
 
 One machine of 32 cores holds neither 150,000 connections with their plants nor eight nodes of 8 cores.
