@@ -11,7 +11,16 @@ and over 60% of single machines for minutes. That is more than in earlier runs, 
 
 ## 40,000 changing loops
 
-**The sweep did not end.** @OUTCOME@
+**The sweep did not end.** We cancelled it after 66 plant hours, with 98.9% of the pairs decided and 11.7 held hours a loop. That is 64% more than for 400 loops, against a target of 15%.
+Cancelling took 71 s, where the leader alone had needed 13 minutes. `vantra scenario score` gave:
+
+| | |
+| --- | --- |
+| Overlapping pushes, stale tokens, contaminated verdicts | None |
+| Couplings saved; false | 56,672; 55 of 2,047,621 uncoupled pairs |
+| Recall, with the 23,097 open pairs counted as misses | 92% |
+| Holds over their cap | **2, by 5 plant seconds**, which is 0.13 s. Both ended while a load machine was starved. |
+| Fleet changes | All 10,725 applied, after 1.3 s of real time in the median and 29 s at most. Four simulated tuners started or ended late. |
 
 The fleet had seed 80042 and `--churn 0.001`, at speed 40 with 10 readers. Commit dc247ea5 ran on ten worker nodes of 8 cores, a control etcd and two data groups of three members with 4 cores each.
 [Two earlier attempts](round-spacing.md) were stopped within 7 plant hours. Between hours 5 and 10, a worker node and a group's member lost power,
@@ -47,7 +56,9 @@ A receiver whose resources are contested by two neighbouring partitions can be h
 had two to four partitions that started together, and did not show it. We inferred this from the receivers' last rounds and from the code, and did not trace one receiver.
 With other borders, the open pairs fell by 10% an hour, against 5% before.
 
-@BORDERS@The next step is to cut again by the remaining work during a sweep. That moves routed agents too, so it needs a run at this size.
+One partition was slower than three, at 1.5 hours a cycle.
+
+The next step is to cut again by the remaining work during a sweep. That moves routed agents too, so it needs a run at this size.
 
 ## Analyses a second
 

@@ -50,3 +50,8 @@ The rule took 4% of the analyses' CPU time before it skipped the median of holds
 A latch that moves once, and a tank that reaches its limit within two holds or without a steady ramp, are cleared. Treating every single early shift as a latch would leave a pair undecided for each deployment or restart of a real service.
 So is a latch on a channel where another sender has shown a response, even a false one: after the restriction of the shifts, seeds 11121 and 11211 were cleared again, and the four plants from seed 31000 that had ended as `irregular_response` still did. The whole block was not run again.
 An uncoupled sender on a full tank gets no verdict either.
+
+## After the restrictions
+
+Seeds 31000 to 31299 had 1.7% cleared, no hidden harm and 92% right sizes at 84d9645a, before the rule was restricted twice to keep generated fleets decided.
+The next unseen block (36000 to 36299, 774e6d51) has **3% cleared, three hidden harms and 90% right sizes**. We did not separate the restrictions from the seeds.
