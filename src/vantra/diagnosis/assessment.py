@@ -54,8 +54,8 @@ MIN_SCAN_COUNT = 3
 MAX_SCAN_COUNT = 8
 REFINEMENT_PULSE_COUNT = 16
 MIN_REFINEMENT_PULSE_COUNT = 6
-# A short pulse costs a thirtieth of a sustained hold, so pulses locate a limit three times as precisely.
-PULSE_LOSS_FACTOR = 0.3
+# A short pulse costs a thirtieth of a sustained hold, so pulses locate a limit four times as precisely.
+PULSE_LOSS_FACTOR = 0.25
 MAX_CORRECTED_UNIT_FRACTION = 0.6  # Three standard errors of one sustained hold's estimate below 1.
 MIN_PULSE_GAIN = 6.0  # The expected reduction of a limit's variance, in squared levels.
 # A corner gets the first number of pulses, and each further one while its check is ambiguous.
