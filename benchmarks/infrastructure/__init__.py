@@ -1,0 +1,1 @@
+"""Plants modelled on ordinary infrastructure, with their truth from paired runs."""
