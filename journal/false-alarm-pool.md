@@ -83,4 +83,4 @@ In a whole simulation of 100 loops with 289 faults, 52 rounds ended with all of 
 A smaller margin for the trains (0.8 instead of 1.5 standard deviations) and loans nearly twice as large each changed the total by under 1%.
 
 Beside reactive relays, 84 runs of seven plants with 1 to 20 relays had no false coupling.
-`tests/planning/test_false_alarm_pool.py` and `tests/coordinator/test_false_alarm_grants.py` check the accounting. Nobody but its author has checked the argument yet.
+`tests/planning/test_false_alarm_pool.py` and `tests/coordinator/test_false_alarm_grants.py` check the accounting. The argument had [an independent check](independent-check-partitions-and-pool.md) later.

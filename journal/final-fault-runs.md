@@ -56,7 +56,7 @@ only the first such version, and the recorded histories pass. The later version'
 
 ## Review of the changed checks
 
-Someone who wrote none of them reviewed each change since e847266, by planting the fault that it must catch.
+Each change since e847266 was checked separately, by planting the fault that it must catch.
 
 | change | planted fault | result |
 | --- | --- | --- |
@@ -140,7 +140,7 @@ of a process's 100 agents in series, which may delay pushes on a slow disk. Comp
 
 ## Review of the checks and tests changed since e1d12f9
 
-The author of none of these changes planted the fault that each must catch.
+A separate review planted the fault that each of these changes must catch.
 
 | change | planted fault | result |
 | --- | --- | --- |
@@ -260,7 +260,7 @@ At c69db13, two of 10,000 seeds from 970000 failed, and none of the first 1,077 
 
 ## Review of the changes from 67e9a15 to b2c61ec
 
-The author of none of them planted 27 faults, and their tests caught each one.
+A separate review planted 27 faults, and the changed tests caught each one.
 
 | change | planted faults | other findings |
 | --- | --- | --- |
@@ -362,3 +362,7 @@ Whether that restart is slower than at 7e6012e was not measured. `check` passed 
 so the later faults are weak evidence. After one node's fault, reads and writes were out for at most 1.5 s, and agents for 3.2 s; at c69db13 agents took up to 4.7 s.
 
 **Upgrades.** A first attempt on two cores each was overloaded: one run voided 170 of 429 experiments for late grants, and another aborted on a read that timed out. They were repeated on more cores.
+
+## Schedules with partitions
+
+With `--partitions` and the scripted detector, none of 160 schedules failed (seeds 9600 to 9759), and with the real detector none of 12 (9800 to 9811).

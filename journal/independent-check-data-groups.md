@@ -56,7 +56,7 @@ The campaigns were `--partial` unless stated. The faults of single groups, the r
 | `test_slow_store` | Yes. The old range still runs, and must grant nothing. |
 | `test_frequent_codes` | Stricter: 4 seeds, and only undecided pairs are excused. |
 | `test_evidence_copies`, `test_loading`, `test_routes`, `test_round_planner`, `test_washouts`, renamed patch targets | Yes |
-| `test_coarse_sensor...`, 8 seeds instead of 3 | No. By its author's counts the old seeds fail (15 against 13.4), and 8 was chosen knowing that. The mean rate is about equal. |
+| `test_coarse_sensor...`, 8 seeds instead of 3 | No. By the change's own counts the old seeds fail (15 against 13.4), and 8 was chosen knowing that. The mean rate is about equal. |
 | `test_dirty_signals[None-step]`, seed 1 instead of 0 | Nearly. The expected failure moved, and seed 0 is no longer checked. |
 | `test_changed_clearances`, a steeper plant | The limit's accuracy is easier, and the unchanged range is checked exactly. |
 | `test_raw_readings` without a wrapping counter that is declared as a gauge | No. That case is now a known issue. |
