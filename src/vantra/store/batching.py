@@ -75,6 +75,9 @@ class BatchTimer:
             asyncio.get_running_loop().call_later(max_delay_seconds, self._is_due.set)
         await self._is_due.wait()
 
+    def resume_callers(self) -> None:
+        self._is_due.set()
+
 
 class _Transaction(NamedTuple):
     compares: Sequence[Compare]

@@ -118,7 +118,10 @@ class HoldContextReader:
     ) -> None:
         if pending := [x for x in experiments if x.id not in self._final_leases]:
             self._sender_holds.update((experiment.id, interval) for experiment in pending)
-            await self._resolve_leases(pending)
+            for experiment in pending:
+                if lease := await self._leases.add_sender_hold(experiment, interval):
+                    self._final_leases[experiment.id] = lease
+            await self._resolve_leases([x for x in pending if x.id not in self._final_leases])
 
     async def _wait_for_leases(self, observation: Observation) -> list[Lease]:
         experiments = self._index.list_reaching_experiments(observation.loop)
@@ -168,6 +171,9 @@ class HoldContextReader:
         """Record the lease's expiry, or the hold that its sender has reported to this node."""
         lease = record.lease
         if rules.lacks_sender_hold(lease) and (interval := self._sender_holds.get(lease.experiment_id)):
+            experiment = self._index.experiments[lease.experiment_id]
+            if final_lease := await self._leases.add_sender_hold(experiment, interval):
+                return final_lease
             updated = await self._repository.replace_lease(record, replace(lease, sender_hold=interval))
             return (updated or record).lease
         return (await self._leases.expire_if_due(record)).lease

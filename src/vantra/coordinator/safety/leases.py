@@ -7,9 +7,13 @@ first cancels the experiments that it forbids, in their round's record.
 """
 
 import asyncio
+import math
 from collections.abc import Callable, Iterable, Set
 from contextlib import suppress
 from dataclasses import dataclass
+from weakref import WeakValueDictionary
+
+from msgspec.structs import replace
 
 from vantra.clock import sleep_for
 from vantra.coordinator.errors import InvalidMessageError
@@ -19,6 +23,7 @@ from vantra.coordinator.membership.service_clock import ServiceClock
 from vantra.coordinator.plans import Plans
 from vantra.coordinator.safety.amplitudes import Amplitudes
 from vantra.coordinator.safety.guardrails import Guardrails
+from vantra.coordinator.safety.lease_batches import LeaseBatches
 from vantra.coordinator.safety.quarantines import Quarantines
 from vantra.coordinator.safety.stops import Stops
 from vantra.coordinator.safety.violations import follows_other_suspect
@@ -40,7 +45,7 @@ from vantra.protocol.messages import (
 )
 from vantra.protocol.records import Lease, LeaseState, VoidReason
 from vantra.protocol.rounds import Experiment
-from vantra.store.batching import BatchingStore, BatchTimer
+from vantra.store.batching import BatchingStore
 from vantra.store.interface import (
     MAX_TRANSACTION_OPERATIONS,
     Store,
@@ -50,10 +55,10 @@ from vantra.store.interface import (
 )
 from vantra.store.leases import LeaseRecord, LeaseRepository, is_restore_lease, parse_round_id
 
-# The store's cost is per transaction, so a large fleet merges concurrent renewals and releases.
-# There, renewals wait for up to the shorter of these intervals.
-RENEWAL_INTERVAL_SECONDS = 0.2  # Event-loop time.
-RENEWAL_INTERVAL_LEASES = 0.075
+# In a large fleet, a taken lock usually means that its release is in flight. So the worker repeats a failed
+# grant at this interval, which saves a read and the agent's round trip.
+GRANT_ATTEMPT_COUNT = 3
+GRANT_RETRY_TRIALS = 0.15
 # A release that waits for another request keeps its locks, and voids the next experiments on them.
 MAX_CONCURRENT_BATCHES = 8
 # A stop makes every sender release all of its remaining experiments. Those hold no locks, so they wait in
@@ -63,7 +68,7 @@ UNSTARTED_BATCH_COUNT = 2
 RELEASE_ATTEMPT_COUNT = 3
 # An all-clear lasts a trial, and at least this long, so that two thirds of it outlast a failover.
 ALL_CLEAR_QUORUM_TIMEOUTS = 4
-# A request that only asks for an all-clear causes no write while this fraction of the lease remains.
+# An all-clear, or a large fleet's renewal, causes no write while this fraction of the lease remains.
 UNRENEWED_LEASE_FRACTION = 0.75
 CRITICAL_GRANT_TRIALS = 0.15 * rules.EARLY_GRANT_TRIALS
 POLL_TRIALS = 0.5  # Leaves half a trial for the report, its write and the revocation.
@@ -98,7 +103,7 @@ class Leases(Observable[[str]]):
         self.repository = LeaseRepository(store)
         self._merging_store = BatchingStore(store, MAX_CONCURRENT_BATCHES)
         self._unstarted_store = BatchingStore(store, UNSTARTED_BATCH_COUNT, MAX_TRANSACTION_OPERATIONS)
-        self._renewal_timer = BatchTimer()
+        self._batches = LeaseBatches(clock)
         self._plans = plans
         self._election = election
         self._stops = stops
@@ -110,6 +115,9 @@ class Leases(Observable[[str]]):
         self._statistics = statistics
         self._timing = timing
         self._local_leases: dict[str, _LocalLease] = {}  # By sender.
+        # By sender, in a large fleet: the last lease that this node has completed.
+        self._completed_records: dict[str, LeaseRecord] = {}
+        self._hold_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()  # By experiment id.
         self._denials: dict[str, tuple[str, VoidReason]] = {}  # By sender: experiment id and reason.
         # By sender: an experiment that had no record at its last denial, and no later write of this node.
         self._ungranted_ids: dict[str, str] = {}
@@ -150,7 +158,6 @@ class Leases(Observable[[str]]):
     async def acquire_lease(
         self, sender: str, incarnation: str, request: AcquireLease
     ) -> LeaseGranted | LeaseDenied:
-        started_at = asyncio.get_running_loop().time()
         experiment = self._find_experiment(sender, request.experiment_id)
         if experiment is None:  # This node may not have received the round yet.
             return LeaseDenied(request.experiment_id, is_retryable=True)
@@ -158,10 +165,9 @@ class Leases(Observable[[str]]):
         reason: VoidReason | None = None
         if record is None:
             is_ungranted = self._ungranted_ids.pop(sender, None) == experiment.id
-            result = await self._create_lease(experiment, incarnation)
+            result = await self._attempt_grants(experiment, incarnation)
             if isinstance(result, LeaseRecord):
                 record = result
-                self._record_grant(asyncio.get_running_loop().time() - started_at)
             elif is_ungranted and result is VoidReason.LEASE_DENIED:
                 reason = result  # A read for each retry would double the load that a late release causes.
             else:  # An earlier copy of the request may have been granted.
@@ -180,22 +186,21 @@ class Leases(Observable[[str]]):
         self, sender: str, incarnation: str, request: RenewLease
     ) -> LeaseGranted | LeaseDenied:
         experiment = self._find_experiment(sender, request.experiment_id)
+        # A copy that crossed the reply would otherwise cause a write that can collide with the release.
+        record = self._get_local_record(sender, request.experiment_id)
+        is_repeated = self._merges_updates() and record is not None and self._is_fresh(record.lease)
 
         def apply_renewal(lease: Lease) -> Lease:
             index = self._plans.get_round(parse_round_id(lease.experiment_id))
             is_holder = (lease.incarnation, lease.token) == (incarnation, request.token)
             if not (is_holder and index and experiment) or self._find_revocation_reason(lease):
                 return lease
-            fresh_seconds = UNRENEWED_LEASE_FRACTION * index.topology.settings.lease_seconds
-            if self._compute_all_clear(lease) and lease.expires_at - self._clock.get_time() > fresh_seconds:
+            if (is_repeated or self._compute_all_clear(lease)) and self._is_fresh(lease):
                 return lease
             return rules.renew_lease(lease, experiment, index.topology, *self._clock.get_synchronized_time())
 
-        if self._merges_updates():
-            lease_seconds = self._plans.fleets.topology.settings.lease_seconds / self._clock.speed
-            await self._renewal_timer.wait_for_batch(
-                min(RENEWAL_INTERVAL_SECONDS, RENEWAL_INTERVAL_LEASES * lease_seconds)
-            )
+        if self._merges_updates() and not is_repeated:
+            await self._batches.wait_for_update_batch(self._plans.fleets.topology.settings)
         record = await self._update_lease(sender, request.experiment_id, apply_renewal, self.repository)
         if record and record.lease.token != request.token:
             record = None
@@ -203,6 +208,10 @@ class Leases(Observable[[str]]):
 
     async def release_lease(self, sender: str, incarnation: str, request: ReleaseLease) -> LeaseClosed:
         self._ungranted_ids.pop(sender, None)
+        experiment = self._find_experiment(sender, request.experiment_id)
+        if experiment and request.pulses and self._merges_updates():
+            settings = self._plans.fleets.topology.settings
+            await self._batches.wait_for_release_batch(experiment.lease_end, settings)
         for _ in range(RELEASE_ATTEMPT_COUNT - 1):
             with suppress(StoreUnavailableError):
                 return await self._close_lease(sender, incarnation, request)
@@ -233,9 +242,31 @@ class Leases(Observable[[str]]):
             tombstone = rules.cancel_experiment(experiment, reason, self._clock.get_time())
             if await reader.create_tombstones([tombstone]):
                 break
+        if record and rules.lacks_sender_hold(record.lease) and self._merges_updates():
+            self._completed_records[sender] = record
         if record and request.void_reason is VoidReason.GUARDRAIL:
             await self._record_late_violation(record)
         return LeaseClosed(request.experiment_id)
+
+    def get_completed_record(self, experiment: Experiment) -> LeaseRecord | None:
+        """Return the record as this node wrote it last. Another node may have added `sender_hold` since."""
+        record = self._completed_records.get(experiment.sender)
+        return record if record and record.lease.experiment_id == experiment.id else None
+
+    async def add_sender_hold(self, experiment: Experiment, interval: tuple[float, float]) -> Lease | None:
+        """Write `interval` with the next batch. Return None without a current `get_completed_record`."""
+        # A second write of the same record would fail, and with it the releases of its batch.
+        async with self._hold_locks.setdefault(experiment.id, asyncio.Lock()):
+            record = self.get_completed_record(experiment)
+            if record and rules.lacks_sender_hold(record.lease):
+                await self._batches.wait_for_update_batch(self._plans.fleets.topology.settings)
+                lease = replace(record.lease, sender_hold=interval)
+                record = await self._select_repository().replace_lease(record, lease)
+                if self.get_completed_record(experiment):
+                    del self._completed_records[experiment.sender]
+                    if record:
+                        self._completed_records[experiment.sender] = record
+            return record.lease if record else None
 
     async def _record_late_violation(self, record: LeaseRecord) -> None:
         """A round's end reduces an amplitude only by a lease's own reason, which an expiry replaces."""
@@ -266,6 +297,7 @@ class Leases(Observable[[str]]):
 
     def forget_sender(self, sender: str) -> None:
         self._local_leases.pop(sender, None)
+        self._completed_records.pop(sender, None)
         self._denials.pop(sender, None)
         self._ungranted_ids.pop(sender, None)
 
@@ -352,7 +384,23 @@ class Leases(Observable[[str]]):
         self._statistics.counters["leases_revoked"] += 1
         self._notify_listeners(local.record.lease.sender)
 
-    async def _create_lease(self, experiment: Experiment, incarnation: str) -> LeaseRecord | VoidReason:
+    async def _attempt_grants(self, experiment: Experiment, incarnation: str) -> LeaseRecord | VoidReason:
+        event_loop, retry_time = asyncio.get_running_loop(), -math.inf
+        for _ in range(GRANT_ATTEMPT_COUNT if self._merges_updates() else 1):
+            if (delay_seconds := retry_time - self._clock.get_time()) > 0:
+                await sleep_for(self._clock, delay_seconds)
+            started_at, settings = event_loop.time(), self._plans.fleets.topology.settings
+            retry_time = self._clock.get_time() + GRANT_RETRY_TRIALS * settings.trial_seconds
+            if result := await self._create_lease(experiment, incarnation):
+                if isinstance(result, LeaseRecord):
+                    self._record_grant(event_loop.time() - started_at)
+                return result
+        return VoidReason.LEASE_DENIED
+
+    async def _create_lease(
+        self, experiment: Experiment, incarnation: str
+    ) -> LeaseRecord | VoidReason | None:
+        """Return None if a compare of the transaction is false."""
         round_id, now = parse_round_id(experiment.id), self._clock.get_time()
         index, epoch = self._plans.get_round(round_id), self._election.epoch
         if not (index and epoch and self._plans.is_active(round_id)):
@@ -385,7 +433,7 @@ class Leases(Observable[[str]]):
             return VoidReason.STORE_FULL
         if record is None:
             self._amplitudes.start_mirror()
-            return VoidReason.LEASE_DENIED
+            return None
         self._granted_version = max(self._granted_version, fleet_version)
         return record
 
@@ -396,6 +444,11 @@ class Leases(Observable[[str]]):
         if seconds > CRITICAL_GRANT_TRIALS * trial_seconds:
             self._statistics.critical_grant_count += 1
             self._statistics.critical_grant_time = asyncio.get_running_loop().time()
+
+    def _is_fresh(self, lease: Lease) -> bool:
+        index = self._plans.get_round(parse_round_id(lease.experiment_id))
+        lease_seconds = index.topology.settings.lease_seconds if index else math.inf
+        return lease.expires_at - self._clock.get_time() > UNRENEWED_LEASE_FRACTION * lease_seconds
 
     def _merges_updates(self) -> bool:
         return len(self._plans.fleets.topology.loops) >= LARGE_LOOP_COUNT
