@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import math
+from collections import OrderedDict
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from functools import partial
@@ -41,11 +42,14 @@ class LeaseHolders:
         self._clock = clock
         self._get_topology = get_topology
         self._connected_ids: dict[str, tuple[int, ...]] = {}  # By loop id. A set would take 216 bytes.
-        self._departure_times: dict[str, dict[int, float]] = {}  # By loop id and process id; local time.
+        self._departed_ids: dict[str, tuple[int, ...]] = {}  # By loop id.
+        # Local times by loop id and process id, the earliest first. Each counts as at least `_postponed_at`.
+        self._departure_times: OrderedDict[tuple[str, int], float] = OrderedDict()
+        self._postponed_at = -math.inf
         presence.add_listener(self._apply_presence)
 
     def list_process_ids(self, loop_id: str) -> frozenset[int]:
-        return self._presence.list_process_ids(loop_id).union(self._departure_times.get(loop_id, ()))
+        return self._presence.list_process_ids(loop_id).union(self._departed_ids.get(loop_id, ()))
 
     def add_unknown_holders(self, loop_ids: Iterable[str]) -> None:
         """Record the leases that were granted before this worker started."""
@@ -56,25 +60,36 @@ class LeaseHolders:
         """Forget the processes whose leases are closed or quarantined. Call it after a read of the store."""
         topology, now = self._get_topology(), self._clock.local_clock.get_time()
         horizon = now - QUARANTINE_DELAY_LEASES * topology.settings.lease_seconds if topology else -math.inf
-        can_quarantine = self._election.can_publish and self._clock.is_synchronized
-        self._departure_times = {
-            loop_id: {x: time if can_quarantine else now for x, time in times.items() if time > horizon}
-            for loop_id, times in self._departure_times.items()
-            if times
-        }
+        while self._departure_times:
+            key, time = next(iter(self._departure_times.items()))
+            if max(time, self._postponed_at) > horizon:
+                break
+            self._remove_departure(*key)
+        if not (self._election.can_publish and self._clock.is_synchronized):
+            self.postpone_departures()
 
     def postpone_departures(self) -> None:
         """Call it after a failed read: no lease is known to be quarantined while the store is unreachable."""
-        now = self._clock.local_clock.get_time()
-        self._departure_times = {x: dict.fromkeys(times, now) for x, times in self._departure_times.items()}
+        self._postponed_at = self._clock.local_clock.get_time()
 
     def _record_departure(self, loop_id: str, process_id: int) -> None:
-        self._departure_times.setdefault(loop_id, {})[process_id] = self._clock.local_clock.get_time()
+        self._remove_departure(loop_id, process_id)
+        self._departure_times[loop_id, process_id] = self._clock.local_clock.get_time()
+        self._departed_ids[loop_id] = (*self._departed_ids.get(loop_id, ()), process_id)
+
+    def _remove_departure(self, loop_id: str, process_id: int) -> None:
+        if self._departure_times.pop((loop_id, process_id), None) is None:
+            return
+        if other_ids := tuple(x for x in self._departed_ids.pop(loop_id) if x != process_id):
+            self._departed_ids[loop_id] = other_ids
 
     def _apply_presence(self, loop_id: str) -> None:
         process_ids = self._presence.list_process_ids(loop_id)
         for process_id in frozenset(self._connected_ids.pop(loop_id, ())) - process_ids:
             self._record_departure(loop_id, process_id)
+        if loop_id in self._departed_ids:
+            for process_id in process_ids:  # Its next departure is recorded again.
+                self._remove_departure(loop_id, process_id)
         if process_ids:
             self._connected_ids[loop_id] = tuple(process_ids)
 
