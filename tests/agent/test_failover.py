@@ -2,16 +2,20 @@
 
 import asyncio
 import itertools
+from collections import Counter
 from contextlib import AsyncExitStack, asynccontextmanager, nullcontext
+from unittest.mock import Mock
 
 import pytest
 from aiohttp import WSMessage, WSMsgType, web
 from aiohttp.test_utils import RawTestServer
 
 from tests.agent.harness import LOOP, Harness, ScriptedService, use_virtual_time
+from vantra.agent.handshake_slots import TOTAL_SLOT_COUNT
 from vantra.agent.session import open_passive_session
 from vantra.agent.websocket import (
     FREQUENT_PONG_PAYLOAD,
+    HEDGE_SECONDS,
     EndpointQueue,
     WebSocketConnection,
     WebSocketConnector,
@@ -194,3 +198,23 @@ async def test_only_the_agents_of_a_small_silent_worker_hedge_early(payload, hed
     with pytest.raises(TimeoutError):
         await WebSocketConnection(socket, "a", queue, 1.6).receive()
     assert queue.hedge_seconds == hedge_seconds
+
+
+@use_virtual_time
+async def test_agents_of_one_process_bound_their_handshakes_and_pass_a_silent_node():
+    pending_counts, peak_counts = Counter(), Counter()
+
+    async def connect_socket(url, **_):
+        pending_counts[url] += 1
+        peak_counts[url] = max(peak_counts[url], pending_counts[url])
+        try:
+            await asyncio.sleep(100 if "silent" in url else 0.1)
+        finally:
+            pending_counts[url] -= 1
+
+    endpoints, session = ["https://silent", "https://healthy"], Mock(ws_connect=connect_socket)
+    connectors = [WebSocketConnector(endpoints, "credential", session=session) for _ in range(1000)]
+    async with asyncio.timeout(2 * HEDGE_SECONDS + 1):
+        connections = await asyncio.gather(*(connector.connect() for connector in connectors))
+    assert all("healthy" in connection.endpoint for connection in connections)
+    assert list(peak_counts.values()) == [TOTAL_SLOT_COUNT // 2] * 2

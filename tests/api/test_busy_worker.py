@@ -3,6 +3,7 @@
 import asyncio
 import socket
 from contextlib import ExitStack
+from functools import partial
 from itertools import pairwise
 from unittest.mock import Mock
 
@@ -53,6 +54,33 @@ async def measure_pong_intervals():
 def test_pongs_keep_their_interval(monkeypatch):
     monkeypatch.setattr(keepalives, "reset_if_unacknowledged", lambda _: None)
     assert max(run_on_busy_loop(measure_pong_intervals())) < HEARTBEAT_SECONDS + TURN_SECONDS
+
+
+async def count_late_connections(stall_seconds):
+    """Return how many of `GROUP_COUNT` connections wait so long for a pong that their agents would ping."""
+    event_loop, sender = asyncio.get_running_loop(), keepalives.KeepaliveSender()
+    transport = Mock(is_closing=lambda: False, get_write_buffer_size=lambda: 0)
+    pong_times = [[] for _ in range(keepalives.GROUP_COUNT)]
+
+    async def record_pong(times, _):
+        times.append(event_loop.time())
+
+    with ExitStack() as registrations:
+        for times in pong_times:
+            socket = Mock(pong=partial(record_pong, times))
+            registrations.enter_context(sender.register_socket(socket, transport))
+        task = asyncio.create_task(sender.run())
+        await asyncio.sleep(10)
+        event_loop.now += stall_seconds
+        await asyncio.sleep(10)
+        task.cancel()
+    return sum(max(y - x for x, y in pairwise(times)) > 2 * HEARTBEAT_SECONDS for times in pong_times)
+
+
+def test_stall_delays_only_the_pongs_that_were_due_in_it(monkeypatch):
+    monkeypatch.setattr(keepalives, "reset_if_unacknowledged", lambda _: None)
+    monkeypatch.setattr(keepalives, "MAX_FREQUENT_CONNECTION_COUNT", 1)
+    assert 0 < run_on_busy_loop(count_late_connections(0.75)) < keepalives.GROUP_COUNT / 3
 
 
 async def measure_accept_rate(has_few_connections, connection_count=150):

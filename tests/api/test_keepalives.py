@@ -97,6 +97,22 @@ async def test_answer_to_a_ping_keeps_the_announced_interval():
     assert await wait_for_timeout(socket) - HEARTBEAT_SECONDS == pytest.approx(2.8, abs=0.05)
 
 
+@pytest.mark.parametrize(("is_urgent", "has_extra_pongs"), [(False, False), (True, True)])
+@use_virtual_time
+async def test_only_an_urgent_agent_gets_more_pongs_after_its_ping(is_urgent, has_extra_pongs):
+    socket, keepalive = LoopbackSocket(), keepalives.Keepalive(Mock())
+
+    async def record_ping(payload):
+        keepalive.record_ping(payload)
+
+    socket.ping = record_ping
+    connection = WebSocketConnection(socket, "a", EndpointQueue(["a"]), HEARTBEAT_SECONDS)
+    connection.is_urgent = lambda: is_urgent
+    with pytest.raises(TimeoutError):
+        await connection.receive()
+    assert bool(keepalive.urgent_count) == has_extra_pongs
+
+
 @pytest.mark.xfail(strict=True, reason="K2")
 @use_virtual_time
 async def test_idle_agents_leave_a_worker_with_1500_connections_in_time(monkeypatch):

@@ -13,6 +13,7 @@ import aiohttp
 import msgspec
 
 from vantra.agent.endpoints import parse_endpoints
+from vantra.agent.handshake_slots import get_handshake_slots
 from vantra.agent.routes import RouteTracker
 from vantra.protocol.messages import (
     AGENT_PATH,
@@ -38,6 +39,8 @@ FREQUENT_PONG_PAYLOAD = b"\x01"
 PONG_UNITS_PER_HEARTBEAT = 100
 # The answer to a ping repeats its payload, and announces nothing.
 PING_PAYLOAD = b"ping"
+# The ping of an agent that does not need the service, and so needs no further pongs.
+IDLE_PING_PAYLOAD = b"idle"
 # If the agent's own process stalled, its timer fires before the pong is read.
 BUFFERED_FRAME_SECONDS = 0.02
 # A failed node's agents reconnect at once, so a slow handshake then means overload. After a `Rebalance`,
@@ -108,7 +111,7 @@ class WebSocketConnection:
                     await asyncio.wait_for(self._socket.pong(frame.data), self._heartbeat_seconds)
                 elif frame.type is not aiohttp.WSMsgType.PONG:
                     raise ConnectionError(self._socket.exception() or "the connection closed")
-                elif frame.data != PING_PAYLOAD:
+                elif frame.data not in (PING_PAYLOAD, IDLE_PING_PAYLOAD):
                     self._has_frequent_pongs = frame.data == FREQUENT_PONG_PAYLOAD
                     self._idle_heartbeat_count = (
                         frame.data[0] / PONG_UNITS_PER_HEARTBEAT
@@ -154,7 +157,7 @@ class WebSocketConnection:
         heartbeat_count = PONG_TIMEOUT_HEARTBEATS if is_urgent else IDLE_PONG_TIMEOUT_HEARTBEATS
         with suppress(TimeoutError):
             async with asyncio.timeout(heartbeat_count * self._heartbeat_seconds):
-                await self._socket.ping(PING_PAYLOAD)
+                await self._socket.ping(PING_PAYLOAD if is_urgent else IDLE_PING_PAYLOAD)
                 return await self._socket.receive()
         return await self._socket.receive(BUFFERED_FRAME_SECONDS)
 
@@ -237,6 +240,20 @@ class WebSocketConnector:
                     handshake.result().close()
 
     async def _connect_endpoint(self, endpoint: str) -> WebSocketConnection:
+        slots = get_handshake_slots(endpoint, len(self._queue.endpoints))
+        try:
+            async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
+                await slots.acquire()
+        except TimeoutError as error:
+            raise ConnectionError(
+                f"{endpoint}: other agents' handshakes took over {CONNECT_TIMEOUT_SECONDS:g} s"
+            ) from error
+        try:
+            return await self._open_connection(endpoint)
+        finally:
+            slots.release()
+
+    async def _open_connection(self, endpoint: str) -> WebSocketConnection:
         self._session = self._session or aiohttp.ClientSession()
         try:
             async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):

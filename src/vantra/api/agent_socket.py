@@ -156,7 +156,7 @@ async def connect_agent(context: RequestContext) -> web.StreamResponse:
                 if frame_count % FRAMES_PER_YIELD == 0:  # Reading a buffered frame does not yield.
                     await asyncio.sleep(0)
                 if frame.type is WSMsgType.PING:
-                    keepalive.record_ping()
+                    keepalive.record_ping(frame.data)
                     await socket.pong(frame.data)
                 if frame.type in (WSMsgType.PING, WSMsgType.PONG):
                     continue

@@ -18,6 +18,7 @@ from vantra.agent.websocket import (
     FREQUENT_PONG_PAYLOAD,
     HEARTBEAT_SECONDS,
     IDLE_HEARTBEAT_COUNT,
+    IDLE_PING_PAYLOAD,
     PONG_UNITS_PER_HEARTBEAT,
 )
 from vantra.api.tcp_reset import ACKNOWLEDGEMENT_TIMEOUT_SECONDS, reset_if_unacknowledged
@@ -39,8 +40,15 @@ class Keepalive:
     transport: asyncio.Transport
     urgent_count: int = 0  # Remaining intervals.
 
-    def record_ping(self) -> None:
-        self.urgent_count = URGENT_INTERVAL_COUNT
+    def record_ping(self, payload: bytes) -> None:
+        """An idle agent pings only if a pong is late. More pongs would then add to the worker's overload."""
+        if payload != IDLE_PING_PAYLOAD:
+            self.urgent_count = URGENT_INTERVAL_COUNT
+
+
+def _reset_unacknowledged_connections(transports: list[asyncio.Transport]) -> None:
+    for transport in transports:
+        reset_if_unacknowledged(transport)
 
 
 class KeepaliveSender:
@@ -79,15 +87,16 @@ class KeepaliveSender:
 
     async def _send_pongs(self, is_urgent: bool) -> None:
         event_loop = asyncio.get_running_loop()
-        due_time = woke_at = event_loop.time()
+        due_time = served_until = event_loop.time()
         for group in itertools.cycle(self._groups):
             interval_count, payload = self._select_idle_interval()
             step_seconds = self._step_seconds * (1 if is_urgent else interval_count)
-            # Catching up with a longer stall would extend it.
-            due_time = max(due_time + step_seconds, event_loop.time() - MAX_CATCH_UP_SECONDS)
-            if due_time > woke_at:
+            # The schedule outlasts a stall. Otherwise every later pong of the cycle would be late too.
+            due_time = max(due_time + step_seconds, event_loop.time() - GROUP_COUNT * step_seconds)
+            if due_time > served_until:
                 await asyncio.sleep(due_time - event_loop.time())
-                woke_at = max(due_time, event_loop.time())
+                served_until = min(max(due_time, event_loop.time()), due_time + MAX_CATCH_UP_SECONDS)
+            transports = []
             for socket, keepalive in list(group.items()):
                 if is_urgent:
                     if not keepalive.urgent_count:
@@ -95,13 +104,15 @@ class KeepaliveSender:
                     keepalive.urgent_count -= 1
                     if interval_count == 1:
                         continue
-                event_loop.call_later(
-                    ACKNOWLEDGEMENT_TIMEOUT_SECONDS, reset_if_unacknowledged, keepalive.transport
-                )
+                transports.append(keepalive.transport)
                 # A write to a full buffer would wait for that agent.
                 if not keepalive.transport.is_closing() and not keepalive.transport.get_write_buffer_size():
                     with suppress(OSError):
                         await socket.pong(payload)
+            if transports:
+                event_loop.call_later(
+                    ACKNOWLEDGEMENT_TIMEOUT_SECONDS, _reset_unacknowledged_connections, transports
+                )
 
     def _select_idle_interval(self) -> tuple[float, bytes]:
         """Return the number of intervals between a connection's pongs, and the payload that announces it."""
