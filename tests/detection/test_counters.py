@@ -21,7 +21,7 @@ NAN = math.nan
 
 @pytest.mark.parametrize("kind", [None, "counter", "level"])
 def test_effect_on_a_wrapping_counter_is_a_rate_and_its_uncoupled_sender_is_cleared(kind):
-    for seed in range(2):
+    for seed in range(3):
         verdicts = build_sweep(WrappingCounter(), seed, "abc", kind).run_rounds(40)
         [effect], [bound] = verdicts["a", "b"].effects, verdicts["c", "b"].bounds
         error = effect.effect_error * HOUR_SECONDS / effect.horizon_seconds
@@ -57,6 +57,13 @@ def test_declared_gauge_is_never_taken_for_a_counter():
     sweep = build_sweep(WrappingCounter(), 0, kind="gauge")
     sweep.run_rounds(4)
     assert not decode_evidence(sweep.states["b"]).channels[0].counter.is_counter
+
+
+@pytest.mark.xfail(strict=True, reason="A declared gauge is never unwrapped; see docs/known-issues.md")
+def test_counter_that_is_declared_as_a_gauge_is_not_cleared():
+    for seed in range(3):
+        verdict = build_sweep(WrappingCounter(), seed, kind="gauge").run_rounds(60).get(("a", "b"))
+        assert verdict is None or verdict.coupled, seed
 
 
 def test_gauge_on_a_steep_ramp_is_no_counter_if_its_own_pushes_lower_it():

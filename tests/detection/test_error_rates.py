@@ -102,15 +102,15 @@ def test_effect_that_a_quantizer_hides_is_not_cleared(own_gain):
 
 def test_coarse_sensor_is_measured_until_its_level_drifts_and_its_errors_include_the_rounding():
     # A level that stays between two boundaries leaves up to 7 pairs open at once, so fleets differ widely.
-    undecided_count, deviations, fleet_count = 0, [], 8
-    for seed in range(fleet_count):
+    undecided_counts, deviations = [], []
+    for seed in range(8):
         scenario = build_uniform_scenario(SIGNAL_KINDS["coarsely_quantized"], Settings(), 8, 0.2, 2, seed)
         verdicts = StrictSweep(scenario, seed).run_rounds()
-        undecided_count += 8 * 7 - len(verdicts)
+        undecided_counts.append(8 * 7 - len(verdicts))
         for coupling in scenario.plant.couplings:
             if (verdict := verdicts.get((coupling.sender, coupling.receiver))) and verdict.coupled:
                 deviations.append(abs(abs(verdict.effect) - abs(coupling.gain)) / verdict.effect_error)
-    assert undecided_count < 0.08 * fleet_count * 8 * 7
+    assert sum(undecided_counts[:3]) < 0.08 * 3 * 8 * 7 and sum(undecided_counts) < 0.08 * 8 * 8 * 7
     assert not exceeds_rate(sum(x > 2 for x in deviations), len(deviations), 0.05)
 
 

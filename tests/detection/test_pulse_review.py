@@ -61,4 +61,4 @@ def test_harm_on_a_level_at_its_limit_is_usually_listed(monkeypatch):
     """It shows only in a pulse that follows a helpful one."""
     assert count_harms() > len(SEEDS) / 2
     monkeypatch.setattr(pulse_review, "_find_hidden_harm", lambda *_: None)
-    assert count_harms() <= len(SEEDS) / 2
+    assert count_harms() <= 1  # The ordinary estimate has the harm with one seed.

@@ -55,9 +55,9 @@ def test_daily_coupling_keeps_its_time_of_day_when_the_probes_are_reordered(plan
         assert (pair.status, pair.verdict.sweep_id, pair.verdict.probe_index) == ("coupled", sweep.id, 1)
 
 
-def test_clearance_without_the_harmful_probe_keeps_the_range(plant):
-    # Steep enough for the limit to follow the knee, and not the noise.
-    plant.effects["first"] = lambda load: 8 * GAIN * max(0.0, load - 0.3)
+@pytest.mark.parametrize("slope", [2, 8])
+def test_clearance_without_the_harmful_probe_keeps_the_range(plant, slope):
+    plant.effects["first"] = lambda load: slope * GAIN * max(0.0, load - 0.3)
 
     @plant.run_script
     async def run_test():

@@ -1,6 +1,7 @@
 """Dirty signals may cost hold time, but break no promise. Error rates need the larger benchmarks."""
 
 import dataclasses
+import itertools
 
 import numpy as np
 import pytest
@@ -58,15 +59,16 @@ def test_coupling_is_found_on_a_dirty_channel(fields):
     assert (score.violations, couplings) == ([], [("a", "b")])
 
 
-@pytest.mark.parametrize("kind", ["periodic", "burst", "step"])
-@pytest.mark.parametrize("max_lag_seconds", [0, None])
-def test_disturbance_is_not_reported_as_a_coupling(request, kind, max_lag_seconds):
+@pytest.mark.parametrize(
+    ("max_lag_seconds", "kind", "seed"),
+    [*itertools.product([0, None], ["periodic", "burst", "step"], [0]), (None, "step", 1)],
+)
+def test_disturbance_is_not_reported_as_a_coupling(request, max_lag_seconds, kind, seed):
     scenario = create_scenario(create_loops("abc", max_lag_seconds))
     disturbance = Disturbance("water", kind, interval_seconds=120, amplitude=5, duration_seconds=60)
-    has_open_bug = (kind, max_lag_seconds) == ("step", None)  # It shows with one of the seeds 0 to 5.
-    score, couplings = simulate_sweep(replace_plant(scenario, disturbances=(disturbance,)), int(has_open_bug))
+    score, couplings = simulate_sweep(replace_plant(scenario, disturbances=(disturbance,)), seed)
     assert set(score.violations) <= {"pairs_without_verdict"} and couplings == [("a", "b")]
-    if has_open_bug:
+    if seed == 1:  # Of the seeds 0 to 5, only this one shows the open bug.
         request.applymarker(pytest.mark.xfail(strict=True, reason="N6"))
     assert score.violations == []
 

@@ -70,24 +70,23 @@ def test_ramp_back_without_a_token_is_no_rest(monkeypatch):
     assert any("short_rest" in list_failed_checks(result) for result in results)
 
 
-def test_operator_repeats_only_the_release_of_a_stop(monkeypatch):
-    """A node that cannot read the first release would acknowledge the stop, and put it in force again."""
-    calls, create_stop, clear_stop = [], Stops.create_stop, Stops.clear_stop
-
-    async def record_creation(*arguments):
-        calls.append("create")
-        return await create_stop(*arguments)
+def test_stop_that_a_node_without_a_quorum_accepts_after_its_release_is_released_again(monkeypatch):
+    """The answer to the first release is lost, so the operator repeats the stop on a random node."""
+    release_counts, clear_stop = [], Stops.clear_stop
 
     async def lose_first_answer(*arguments):
-        calls.append("clear")
         await clear_stop(*arguments)
-        raise StoreUnavailableError("the answer was lost")
+        release_counts[-1] += 1
+        if release_counts[-1] == 1:
+            raise StoreUnavailableError("the answer was lost")
 
-    monkeypatch.setattr(Stops, "create_stop", record_creation)
     monkeypatch.setattr(Stops, "clear_stop", lose_first_answer)
-    faults = (Fault(Kind.EMERGENCY_STOP, Target.COORDINATOR, PUSH_TRIGGER, 60),)
-    assert (
-        run_schedule(FaultSchedule(0, create_scenario(), faults), uses_scripted_detector=True).violations
-        == []
+    faults = (
+        Fault(Kind.EMERGENCY_STOP, Target.COORDINATOR, PUSH_TRIGGER, 60),
+        Fault(Kind.STORE_PARTITION, Target.COORDINATOR, PUSH_TRIGGER, 600, delay_seconds=59),
     )
-    assert calls == ["create", "create", "clear", "clear"]
+    for seed in range(8):
+        release_counts.append(0)
+        schedule = FaultSchedule(seed, create_scenario(), faults)
+        assert run_schedule(schedule, uses_scripted_detector=True).violations == [], seed
+    assert set(release_counts) == {1, 2}

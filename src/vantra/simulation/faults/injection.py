@@ -4,8 +4,11 @@ import asyncio
 import contextlib
 import random
 from collections.abc import Iterator
+from functools import partial
 
 from vantra.coordinator.node import Coordinator
+from vantra.coordinator.safety.stop_records import STOP_PREFIX
+from vantra.protocol.sweeps import ConflictError
 from vantra.simulation.faults.history import History, StopEpisode
 from vantra.simulation.faults.schedule import PLAN_TRIGGER, PUSH_TRIGGER, TUNER_KINDS, Fault, Kind, Target
 from vantra.simulation.faults.tuner_faults import TunerFaults
@@ -17,13 +20,14 @@ from vantra.simulation.virtual.loop_host import LoopHost
 from vantra.simulation.virtual.network import ANY_HOST, MessageFaults
 from vantra.simulation.virtual.node_host import NodeHost
 from vantra.simulation.virtual.store import StoreCluster
-from vantra.store.interface import StoreError, StoreUnavailableError
+from vantra.store.interface import StoreError
 
 MAX_CLOCK_STEP_SECONDS = 120.0
 MAX_WALL_CLOCK_STEP_SECONDS = 86400.0
 MAX_CLOCK_RATE_ERROR = 0.02
 MAX_MESSAGE_DELAY_SECONDS = 150.0
 TRIGGER_TIMEOUT_SECONDS = 3000.0
+RETURNED_STOP_POLL_SECONDS = 300.0
 POLL_SECONDS = 20.0
 
 WRITE_FAULTS: dict[str, WriteFault] = {
@@ -255,16 +259,35 @@ class ScheduleInjector:
                     episode.reports.append((event_loop.now, status.unconfirmed_loops))
             await asyncio.sleep(POLL_SECONDS)
         episode.cleared_at = event_loop.now
+        await self._release_stop(episode)
 
-        async def store_stop(node: Coordinator) -> None:
-            # A node that is down may have the only copy, and only a stored stop can be cleared.
-            if (await node.stops.create_stop(resources, "test", "simulation", episode.id)).is_partial:
-                raise StoreUnavailableError(f"the store does not have stop_id={episode.id!r}")
+    async def _release_stop(self, episode: StopEpisode) -> None:
+        """Repeat the stop and its release. Only a request that follows a release may outlive it."""
+        has_sent_release, late_request_count = False, 0
 
-        async def clear_stop(node: Coordinator) -> None:
-            with contextlib.suppress(LookupError):  # An earlier attempt has cleared it.
-                await node.stops.clear_stop(episode.id, "simulation")
+        async def repeat_and_clear(node: Coordinator) -> None:
+            nonlocal has_sent_release, late_request_count
+            late_request_count += (is_late := has_sent_release)
+            try:  # A node that is down may have the only copy, and only a known stop can be cleared.
+                await node.stops.create_stop(episode.resources, "test", "simulation", episode.id)
+            except ConflictError:  # An earlier attempt has cleared it.
+                late_request_count -= is_late
+                return
+            has_sent_release = True
+            await _clear_stop(episode.id, node)
 
-        # No request for the stop follows a release: a node that acknowledged it would put it in force again.
-        await deployment.retry_request(store_stop)
-        await deployment.retry_request(clear_stop)
+        await self._deployment.retry_request(repeat_and_clear)
+        if late_request_count:
+            self._event_loop.root.start_service(self._release_returned_stop(episode.id, late_request_count))
+
+    async def _release_returned_stop(self, stop_id: str, max_release_count: int) -> None:
+        """A node without a quorum keeps a repeated request in force, because it cannot read the release."""
+        for _ in range(max_release_count):
+            while not await self._deployment.store.data.get(STOP_PREFIX + stop_id):
+                await asyncio.sleep(RETURNED_STOP_POLL_SECONDS)
+            await self._deployment.retry_request(partial(_clear_stop, stop_id))
+
+
+async def _clear_stop(stop_id: str, node: Coordinator) -> None:
+    with contextlib.suppress(LookupError):  # An earlier attempt has cleared it.
+        await node.stops.clear_stop(stop_id, "simulation")
