@@ -23,7 +23,7 @@ SCALED_CONSTANTS = {
     "vantra.coordinator.safety.leases": ("RENEWAL_INTERVAL_SECONDS",),
     "vantra.coordinator.safety.lease_batches": ("RELEASE_DELAY_SECONDS", "UPDATE_DELAY_SECONDS"),
     "vantra.coordinator.analysis.observations": ("PROGRESS_INTERVAL_SECONDS", "REPORT_INTERVAL_SECONDS"),
-    "vantra.coordinator.sessions.session": ("ACQUIRE_SPREAD_SECONDS_PER_LOOP",),
+    "vantra.coordinator.sessions.session": ("ACQUIRE_SPREAD_SECONDS_PER_LOOP", "SHORT_TRIAL_SECONDS"),
     "vantra.store.batching": ("PACED_INTERVAL_SECONDS",),
     "vantra.agent.push": ("MIN_RETRY_SECONDS",),
 }

@@ -58,7 +58,7 @@ async def test_lease_requests_are_spread_and_precede_the_first_pulse(cluster):
     await cluster.start_fleet(replace(LARGE_FLEET, settings=replace(LARGE_FLEET.settings, trial_seconds=0.1)))
     agents = [await cluster.connect_agent(0, sender) for sender in SENDERS]
     delays = {agent.list_messages(Welcome)[0].acquire_delay_seconds for agent in agents}
-    assert len(delays) == len(SENDERS) and max(delays) < ACQUIRE_LEAD_TRIALS * 0.1
+    assert len(delays) == len(SENDERS) and max(delays) < 0.25 * ACQUIRE_LEAD_TRIALS * 0.1
 
 
 @run_on_cluster

@@ -53,6 +53,9 @@ MAX_EXTRA_REST_SECONDS = 7 * 24 * 3600.0
 # Experiments start at multiples of a trial, in a large fleet up to hundreds at once.
 ACQUIRE_SPREAD_SECONDS_PER_LOOP = 1 / 20_000  # Event-loop time.
 MAX_ACQUIRE_SPREAD_TRIALS = 0.4
+# With a trial below this event-loop time, a slow store needs nearly all of the window for a grant.
+SHORT_TRIAL_SECONDS = 2.0
+SHORT_ACQUIRE_SPREAD_TRIALS = 0.15
 # A lease is acquired before its push, and needs a guardrail report of the new session, which takes a trial.
 PUSH_GAP_TRIALS = 4
 
@@ -61,9 +64,11 @@ def compute_acquire_delay(loop_id: str, topology: Topology, speed: float) -> flo
     """Return the plant seconds by which the loop postpones its lease requests."""
     if len(topology.loops) < LARGE_LOOP_COUNT:
         return 0.0
+    trial_seconds = topology.settings.trial_seconds
+    is_short = trial_seconds / speed < SHORT_TRIAL_SECONDS
     spread_seconds = min(
         ACQUIRE_SPREAD_SECONDS_PER_LOOP * len(topology.loops) * speed,
-        MAX_ACQUIRE_SPREAD_TRIALS * topology.settings.trial_seconds,
+        (SHORT_ACQUIRE_SPREAD_TRIALS if is_short else MAX_ACQUIRE_SPREAD_TRIALS) * trial_seconds,
     )
     return spread_seconds * zlib.crc32(loop_id.encode()) / 2**32
 
