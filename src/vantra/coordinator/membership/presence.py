@@ -8,6 +8,7 @@ import asyncio
 import math
 import sys
 import zlib
+from collections.abc import Callable
 
 import msgspec
 
@@ -28,6 +29,8 @@ from vantra.store.mirror import Mirror
 
 __all__ = ["GuardrailAlarm", "LoopPresence", "Presence", "compute_process_id"]
 
+_ABSENT = LoopPresence()
+
 
 def compute_process_id(incarnation: str) -> int:
     """Return a short form of `incarnation`, since every node decodes the presence of every loop."""
@@ -44,12 +47,20 @@ class _Session(msgspec.Struct, frozen=True, gc=False):
     entry: LoopPresence
 
 
+def _list_process_ids(sessions: tuple[_Session, ...]) -> tuple[int, ...]:
+    if len(sessions) < 2:
+        return sessions[0].entry.process_ids if sessions else ()
+    return tuple({x for session in sessions for x in session.entry.process_ids})
+
+
 class Presence(Observable[[str]]):
     """Listeners get the id of each loop whose presence changed."""
 
     def __init__(self, store: Store, election: Election, timing: CoordinatorTiming) -> None:
         super().__init__()
         self.duplicated_loops: set[str] = set()  # Those for which several processes are connected.
+        # Called with a loop's id and its previous and present process ids, if those may differ.
+        self.process_listeners: list[Callable[[str, tuple[int, ...], tuple[int, ...]], None]] = []
         self._election = election
         self._mirror = Mirror(store, PRESENCE_PREFIX, _decode_shard, self._apply_shard)
         # By loop id. A dictionary by node would take twice the memory, in every process of every node.
@@ -85,7 +96,7 @@ class Presence(Observable[[str]]):
         return bool(entries) and all(entry.can_align for entry in entries)
 
     def list_process_ids(self, loop_id: str) -> frozenset[int]:
-        return frozenset(x for entry in self._list_entries(loop_id) for x in entry.process_ids)
+        return frozenset(_list_process_ids(self._sessions.get(loop_id, ())))
 
     def get_available_at(self, loop_id: str) -> float:
         return max((entry.available_at for entry in self._list_entries(loop_id)), default=0.0)
@@ -107,15 +118,22 @@ class Presence(Observable[[str]]):
         is_silent = all(any(alarm.is_silence for alarm in entry.alarms) for entry in entries)
         return [alarm for entry in entries for alarm in entry.alarms if is_silent or not alarm.is_silence]
 
+    def has_guardrail_state(self, loop_id: str) -> bool:
+        """If it returns False, the loop has no alarm, and no report is awaited."""
+        for session in self._sessions.get(loop_id, ()):
+            if session.entry.alarms or session.entry.unreported_since is not None:
+                return True
+        return False
+
     def is_report_awaited(self, loop_id: str) -> bool:
         return any(entry.unreported_since is not None for entry in self._list_entries(loop_id))
 
     def list_recent_entries(self, loop_id: str) -> list[LoopPresence]:
         """Return the loop's entries on all nodes, and that of its previous session."""
-        return [*self._list_entries(loop_id), self._ended_entries.get(loop_id, LoopPresence())]
+        return [*self._list_entries(loop_id), self._ended_entries.get(loop_id, _ABSENT)]
 
     def get_local_presence(self, loop_id: str) -> LoopPresence:
-        return self._find_entry(loop_id, self._election.node) or LoopPresence()
+        return self._find_entry(loop_id, self._election.node) or _ABSENT
 
     def set_local_presence(
         self, loop_id: str, entry: LoopPresence | None, *, has_guardrail: bool = True
@@ -196,9 +214,11 @@ class Presence(Observable[[str]]):
         return None
 
     def _store_entry(self, loop_id: str, node: str, entry: LoopPresence | None) -> None:
-        entries: dict[str, LoopPresence | None] = {x.node: x.entry for x in self._sessions.get(loop_id, ())}
-        entries[node] = entry
-        if sessions := tuple([_Session(name, value) for name, value in entries.items() if value]):
+        sessions = self._sessions.get(loop_id, ())
+        index = 0
+        while index < len(sessions) and sessions[index].node != node:
+            index += 1
+        if sessions := sessions[:index] + ((_Session(node, entry),) if entry else ()) + sessions[index + 1 :]:
             self._sessions[loop_id] = sessions
         else:
             self._sessions.pop(loop_id, None)
@@ -210,9 +230,13 @@ class Presence(Observable[[str]]):
                 self._ended_entries[loop_id] = ended
         elif entry.unreported_since is None:
             self._ended_entries.pop(loop_id, None)
+        old_ids = _list_process_ids(self._sessions.get(loop_id, ()))
         self._store_entry(loop_id, node, entry)
-        if len(self.list_process_ids(loop_id)) > 1:
-            self.duplicated_loops.add(loop_id)
-        else:
-            self.duplicated_loops.discard(loop_id)
+        if (process_ids := _list_process_ids(self._sessions.get(loop_id, ()))) != old_ids:
+            if len(process_ids) > 1:
+                self.duplicated_loops.add(loop_id)
+            else:
+                self.duplicated_loops.discard(loop_id)
+            for listener in self.process_listeners:
+                listener(loop_id, old_ids, process_ids)
         self._notify_listeners(loop_id)

@@ -136,9 +136,11 @@ class Guardrails(Observable[[Set[str]]]):
                 self._has_earlier_deadline.set()
 
     def _index_loop(self, loop: Loop) -> bool:
-        is_online = self._presence.is_online(loop.id)
-        is_suspect = bool(self._presence.list_alarms(loop.id)) or (
-            (not is_online or self._presence.is_report_awaited(loop.id)) and has_guardrail(loop)
+        presence = self._presence
+        has_state = presence.has_guardrail_state(loop.id)
+        is_unobserved = not presence.is_online(loop.id) or (has_state and presence.is_report_awaited(loop.id))
+        is_suspect = (has_state and bool(presence.list_alarms(loop.id))) or (
+            is_unobserved and has_guardrail(loop)
         )
         for resource in loop.resources:
             if is_suspect:

@@ -41,12 +41,11 @@ class LeaseHolders:
         self._election = election
         self._clock = clock
         self._get_topology = get_topology
-        self._connected_ids: dict[str, tuple[int, ...]] = {}  # By loop id. A set would take 216 bytes.
         self._departed_ids: dict[str, tuple[int, ...]] = {}  # By loop id.
         # Local times by loop id and process id, the earliest first. Each counts as at least `_postponed_at`.
         self._departure_times: OrderedDict[tuple[str, int], float] = OrderedDict()
         self._postponed_at = -math.inf
-        presence.add_listener(self._apply_presence)
+        presence.process_listeners.append(self._apply_processes)
 
     def list_process_ids(self, loop_id: str) -> frozenset[int]:
         return self._presence.list_process_ids(loop_id).union(self._departed_ids.get(loop_id, ()))
@@ -83,15 +82,13 @@ class LeaseHolders:
         if other_ids := tuple(x for x in self._departed_ids.pop(loop_id) if x != process_id):
             self._departed_ids[loop_id] = other_ids
 
-    def _apply_presence(self, loop_id: str) -> None:
-        process_ids = self._presence.list_process_ids(loop_id)
-        for process_id in frozenset(self._connected_ids.pop(loop_id, ())) - process_ids:
-            self._record_departure(loop_id, process_id)
+    def _apply_processes(self, loop_id: str, old_ids: tuple[int, ...], process_ids: tuple[int, ...]) -> None:
+        for process_id in old_ids:
+            if process_id not in process_ids:
+                self._record_departure(loop_id, process_id)
         if loop_id in self._departed_ids:
             for process_id in process_ids:  # Its next departure is recorded again.
                 self._remove_departure(loop_id, process_id)
-        if process_ids:
-            self._connected_ids[loop_id] = tuple(process_ids)
 
 
 class StopConfirmations:

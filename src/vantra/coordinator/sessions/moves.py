@@ -16,6 +16,10 @@ MIN_EXCESS_SESSIONS = 100
 MOVE_INTERVAL_SECONDS = 0.04
 MOVE_SEARCH_SECONDS = 1.0
 RECONNECT_SECONDS = 3.0
+# Every worker applies every move, so a worker whose event loop is late pauses for a multiple of that lag.
+MAX_LAG_SECONDS = 0.005
+LAG_PAUSE_FACTOR = 5
+MAX_LAG_PAUSE_SECONDS = 0.25
 # A younger session may have come from a failed node that still counts as live, and must not be sent back.
 MIN_SESSION_HEARTBEATS = 30
 # A search takes about 20 µs for each session, so this bounds it to 2% of the worker's time.
@@ -133,7 +137,11 @@ class SessionMover:
     async def _move_if_resting(self, session: Session, is_local: bool = False) -> None:
         if session in self._sessions and session.is_resting(RECONNECT_SECONDS):
             self._move_session(session, is_local)
+            event_loop = asyncio.get_running_loop()
+            due_time = event_loop.time() + MOVE_INTERVAL_SECONDS
             await asyncio.sleep(MOVE_INTERVAL_SECONDS)
+            if (lag_seconds := event_loop.time() - due_time) > MAX_LAG_SECONDS:
+                await asyncio.sleep(min(LAG_PAUSE_FACTOR * lag_seconds, MAX_LAG_PAUSE_SECONDS))
         else:
             await asyncio.sleep(0)
 
