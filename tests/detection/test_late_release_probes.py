@@ -1,5 +1,7 @@
 """The release of one probe's response is no effect of the other probe, and hides none."""
 
+import itertools
+
 import pytest
 
 from tests.detection.response_plant import Response, ResponseSweep, find_effect
@@ -19,3 +21,14 @@ def test_both_probes_are_listed_if_both_have_a_late_release():
     for seed in range(5):
         verdict = ResponseSweep("ab", responses, seed).run_to_deadline()["ab"]
         assert [find_effect(verdict, x).effect for x in (0, 1)] == pytest.approx([50, 20], abs=2), seed
+
+
+def test_confirmed_late_release_is_no_recurring_load():
+    """One spike starts the search for a load. The other probe's pulses would never meet this one."""
+    for seed in range(4):
+        sweep, counter = ResponseSweep("ab", [Response("ab", 50, release=8)], seed), itertools.count()
+        sweep.plant.convert_reading = lambda loop_id, value, counter=counter: (
+            value + 50 * (loop_id == "b" and next(counter) % 150 == 40)
+        )
+        sweep.run_rounds(14)
+        assert sweep.states["b"].verdicts[0].coupled and not sweep.states["b"].open_senders, seed

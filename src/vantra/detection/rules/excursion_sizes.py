@@ -74,11 +74,14 @@ def _select_readings(
     Nothing is subtracted, because the model fits its terms to the load.
     """
     design, pulses, (times, values) = fit.design, fit.design.pulses, fit.segment.get_readings()
-    confirmed = [
-        x for x, neighbor in channel.model.neighbors.items() if neighbor.is_confirmed and x != sender
-    ]
-    edges = pulses[np.isin(design.looks["sender"], confirmed)[pulses[:, 0].astype(int)], 1:3]
-    edges = np.vstack([edges, np.repeat(fit.segment.transient_starts, 2).reshape(-1, 2)])
+    senders = design.looks["sender"][pulses[:, 0].astype(int)]
+    parts = [np.repeat(fit.segment.transient_starts, 2).reshape(-1, 2)]
+    for other, neighbor in channel.model.neighbors.items():
+        if neighbor.is_confirmed and other != sender:
+            # After each pulse, a late release has one size, like a load.
+            release_seconds = max((x.fall.delay for x in neighbor.shapes.values()), default=0.0)
+            parts.append(pulses[senders == other, 1:3] + np.array([0.0, release_seconds]))
+    edges = np.vstack(parts)
     seconds = channel.own_lag.delay + SETTLING_TIME_CONSTANTS * channel.own_lag.time_constant
     is_kept = ~mark_pulses(times, edges + np.array([0.0, seconds]))
     is_kept |= is_kept.sum() < MIN_READING_COUNT
