@@ -5,10 +5,12 @@ import random
 import pytest
 from msgspec.structs import replace
 
+from vantra.detection.receiver import open_pairs, summarize_demand
 from vantra.fleet.model import Channel, Fleet, Loop, Parameter, Resource, Settings
 from vantra.fleet.topology import Topology
 from vantra.planning.sweeps.graph_cut import DEFAULT_MAX_CUT_FRACTION, assign_resources
-from vantra.planning.sweeps.partitions import group_receivers, split_partitions
+from vantra.planning.sweeps.partitions import Partition, group_receivers, split_partitions
+from vantra.planning.sweeps.reservations import Reservation, Reservations
 
 
 def build_loop(loop_id, *resources):
@@ -158,3 +160,42 @@ def test_only_the_partitions_that_know_a_changed_loop_are_built_again(change_fle
             assert partition.topology.fleet == expected[name].topology.fleet
             is_same = name in old and old[name].topology.fleet == partition.topology.fleet
             assert (partition is old.get(name)) == is_same
+
+
+def build_chain(loop_count):
+    return build_topology([build_loop(f"{x:02}", f"r{x:02}", f"r{x + 1:02}") for x in range(loop_count)])
+
+
+def build_chain_request(topology, first_index, end_index):
+    receivers = topology.loop_ids[first_index:end_index]
+    partition = Partition(topology, frozenset(receivers))
+    demands = {x: summarize_demand(topology, open_pairs(topology, x, None, 1)) for x in receivers}
+    return partition, partition.build_request(demands)
+
+
+@pytest.mark.parametrize(("receiver_count", "ring_count"), [(1, 1), (3, 1), (4, 2), (6, 3), (20, 3)])
+def test_rings_beyond_the_first_are_bounded_by_the_size_of_the_partition(receiver_count, ring_count):
+    _, request = build_chain_request(build_chain(30), 0, receiver_count)
+    assert sum(x.startswith("loop:") for x in request.locks) == receiver_count + ring_count
+    assert sum(x.startswith("loop:") for x in request.needed_locks) == receiver_count + 1
+    assert request.extended_locks == request.locks
+
+
+def test_moving_border_blocks_no_loop_in_more_than_a_third_of_the_rounds():
+    topology, reservations = build_chain(20), Reservations()
+    partitions = {"a": build_chain_request(topology, 0, 10), "b": build_chain_request(topology, 10, 20)}
+    reservations.set_partitions(partitions)
+    hold_counts, round_count = dict.fromkeys(topology.loops, 0), 72
+    for _ in range(round_count):
+        for round_id, (name, (partition, request)) in enumerate(partitions.items()):
+            reservations.release_reservation(round_id)
+            claim = reservations.claim_locks(name, topology, request)
+            reservations.release_reservation(name)
+            loop_ids = partition.list_free_loops(claim)
+            reservation = Reservation(frozenset(y for x in loop_ids for y in topology.list_locks(x)))
+            reservations.check_reservation(name, topology, reservation)
+            reservations.add_reservation(round_id, reservation)
+            reservations.count_round(name, not claim.missing_locks)
+            for loop_id in loop_ids:
+                hold_counts[loop_id] += 1
+    assert min(hold_counts.values()) >= 2 / 3 * round_count

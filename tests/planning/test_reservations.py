@@ -111,3 +111,21 @@ def test_stalled_partition_blocks_nothing():
     reservations.release_reservation("b")
     reservations.withdraw_request("a")
     assert reservations.claim_locks("b", UNLIMITED, LockRequest(locks, locks)).locks == locks
+
+
+def test_every_second_priority_also_takes_the_extended_locks():
+    reservations, locks = Reservations(), frozenset({"near", "far", "unused"})
+    reservations.set_partitions(["a", "b"])
+    request = LockRequest(locks, frozenset({"near"}), extended_locks=frozenset({"near", "far"}))
+    yielded_locks = []
+    for _ in range(4):
+        reservations.add_reservation(1, Reservation(frozenset({"far"})))
+        assert not reservations.claim_locks("a", UNLIMITED, request).missing_locks
+        reservations.release_reservation("a")
+        reservations.release_reservation(1)
+        reservations.request_priority("a")
+        yielded_locks.append(
+            reservations.preview_claim("b", UNLIMITED, LockRequest(locks, locks)).missing_locks
+        )
+        reservations.count_round("a", is_complete=True)
+    assert yielded_locks == [{"near"}, {"near", "far"}] * 2

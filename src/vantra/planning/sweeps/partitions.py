@@ -18,6 +18,9 @@ from vantra.planning.sweeps.scope import list_neighborhood
 from vantra.protocol.verdicts import ReceiverDemand
 
 UNASSIGNED = -1  # The partition number of the resources that the assignment lacks.
+# A partition may hold this many rings of neighbors, so its borders can move. See journal/moving-borders.md.
+MAX_RING_COUNT = 3
+MAX_OVERLAP_FRACTION = 0.5  # Of its receivers. It bounds the loops of all rings, unless there is only one.
 
 
 def has_shared_limits(settings: Settings) -> bool:
@@ -67,9 +70,21 @@ def _select_loops(topology: Topology, loop_ids: Collection[str]) -> Topology:
     return Topology(Fleet(resources, loops, settings), topology.unit_changes, topology.probe_changes)
 
 
+def _list_holdable_loops(topology: Topology, receivers: frozenset[str]) -> tuple[frozenset[str], int]:
+    """Return `receivers` with their rings of neighbors, and the number of rings."""
+    loop_ids, ring_count = list_neighborhood([topology], receivers), 1
+    ring = loop_ids - receivers
+    while ring and ring_count < MAX_RING_COUNT:
+        ring = list_neighborhood([topology], ring) - loop_ids
+        if not ring or len(loop_ids) + len(ring) > (1 + MAX_OVERLAP_FRACTION) * len(receivers):
+            break
+        loop_ids, ring_count = loop_ids | ring, ring_count + 1
+    return loop_ids, ring_count
+
+
 class Partition:
     def __init__(self, fleet_topology: Topology, receivers: frozenset[str]) -> None:
-        holdable_loops = list_neighborhood([fleet_topology], receivers)
+        holdable_loops, self._ring_count = _list_holdable_loops(fleet_topology, receivers)
         self.is_cut = holdable_loops != receivers
         self.receiver_topology = self.topology = _select_loops(fleet_topology, receivers)
         if self.is_cut:
@@ -96,12 +111,13 @@ class Partition:
 
     def build_request(self, demands: Mapping[str, ReceiverDemand]) -> LockRequest:
         """`demands` are those of the partition's own receivers."""
-        needed_locks = self._all_locks
-        if self.is_cut:
-            needed_locks = self._collect_locks(
-                list_neighborhood([self.topology], list_requesting_receivers(demands))
-            )
-        return LockRequest(self._all_locks, needed_locks)
+        if not self.is_cut:
+            return LockRequest(self._all_locks, self._all_locks)
+        loop_ids = needed_ids = list_neighborhood([self.topology], list_requesting_receivers(demands))
+        for _ in range(self._ring_count - 1):
+            loop_ids = list_neighborhood([self.topology], loop_ids)
+        needed_locks, extended_locks = self._collect_locks(needed_ids), self._collect_locks(loop_ids)
+        return LockRequest(self._all_locks, needed_locks, extended_locks=extended_locks)
 
     def list_free_loops(self, claim: Claim) -> set[str]:
         """Return the loops that a round may hold under `claim`."""

@@ -11,6 +11,8 @@ Invariants:
    without it, gets priority. Its needed locks then go to no other, unless that has priority and a lower
    ticket. One round with all of them ends its priority, and gives it a ticket above its contenders'. So no
    partition starves, however many meet at a border.
+4. A loop with locks in two reservations can hold in neither. Every second priority also takes the extended
+   locks, so a border alternates between four positions, which block different loops.
 """
 
 import itertools
@@ -42,6 +44,7 @@ class LockRequest(NamedTuple):
     locks: frozenset[str]  # All that the partition can use.
     needed_locks: frozenset[str]  # With these, it can plan any experiment for its own open pairs.
     quarantined_locks: frozenset[str] = frozenset()
+    extended_locks: frozenset[str] = frozenset()  # Of all rings of loops around its requesting receivers.
 
 
 class Claim(NamedTuple):
@@ -92,6 +95,13 @@ class _PartitionState:
     ticket: int | None = None
     needed_locks: frozenset[str] = frozenset()
     incomplete_round_count: int = 0
+    priority_count: int = 0  # Of the priorities that have ended.
+
+    def select_priority_locks(self, request: LockRequest) -> frozenset[str]:
+        """Return the locks that the current or the next priority takes from the other partitions."""
+        if self.priority_count % 2:
+            return request.needed_locks | request.extended_locks & request.locks
+        return request.needed_locks
 
     @property
     def has_priority(self) -> bool:
@@ -118,8 +128,8 @@ class Reservations:
 
     def claim_locks(self, partition_id: str, topology: Topology, request: LockRequest) -> Claim | None:
         """Claim the result of `preview_claim`. The partition's need stands until its next request."""
-        self._set_needed_locks(partition_id, request.needed_locks)
         state = self._partitions[partition_id]
+        self._set_needed_locks(partition_id, state.select_priority_locks(request))
         if state.ticket is None:
             # The first tickets colour the partitions, so that no long chain of them waits for one.
             tickets = self._list_contending_tickets(partition_id)
@@ -138,10 +148,11 @@ class Reservations:
         if (quota := self._select_quota(partition_id, topology, request.quarantined_locks)) is None:
             return None
         own, locks = self._partitions[partition_id], request.locks - self._owners.keys()
+        priority_locks = own.select_priority_locks(request)
         for other_id in self._list_contenders(partition_id, request.locks):
             if (other := self._partitions[other_id]).has_priority:
                 is_ahead = own.has_priority and (own.ticket, partition_id) < (other.ticket, other_id)
-                locks -= other.needed_locks - request.needed_locks if is_ahead else other.needed_locks
+                locks -= other.needed_locks - priority_locks if is_ahead else other.needed_locks
         claimed = frozenset(locks)
         blocked = frozenset(_list_concurrency_locks(topology.settings)) - quota.locks
         is_reduced = any(x.has_priority and x.held_quota for x in self._reservations.values())
@@ -211,6 +222,7 @@ class Reservations:
         state = self._partitions[partition_id]
         if state.has_priority:
             state.ticket = max([state.ticket or 0, *self._list_contending_tickets(partition_id)]) + 1
+            state.priority_count += 1
         state.incomplete_round_count = 0
 
     def _sum_held_quotas(self, partition_id: str) -> int:
