@@ -129,6 +129,19 @@ def test_unproven_train_spends_its_attempt_and_the_bystanders_hold_for_the_next(
     assert sweep.get_pair("a", "b").is_confirmed
 
 
+def test_late_grant_spends_no_attempt_and_the_next_train_is_aligned():
+    def void_lease(observation, context, experiment):
+        index = next(i for i, x in enumerate(context.leases) if x.experiment_id == experiment.id)
+        changes = {"state": LeaseState.VOIDED, "void_reason": VoidReason.LATE_GRANT, "pulses": ()}
+        context.leases[index] = replace(context.leases[index], **changes)
+
+    sweep, plan = start_sweep()
+    budget = sweep.get_pair("a", "b").false_alarm_budget
+    assert not analyze_train(sweep, plan, void_lease)
+    assert sweep.get_pair("a", "b").false_alarm_budget == budget
+    assert analyze_train(sweep, sweep.plan_round(), lambda *_: None)
+
+
 def count_relayed_detections(mode):
     counts = run_confirmations(RelayCase(mode=mode), seed=0, run_count=40)
     assert counts["aligned_trains"] >= counts["runs"] == 40

@@ -64,6 +64,8 @@ def test_no_loop_aligns_while_faults_void_many_experiments():
         [True],
         [False],
     ]
+    plan = sweep._planner.plan_round(replace(request, void_fraction=0.1, late_grant_fraction=0.08))
+    assert [bool(x.aligned_loops) for x in plan.experiments if x.train] == [True]
 
 
 def test_waits_spend_the_hold_budget_and_need_no_rest():

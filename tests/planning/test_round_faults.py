@@ -45,6 +45,11 @@ def test_hazard_is_estimated_from_the_experiments_that_started(seconds):
     assert effort.estimate_hazard() == pytest.approx(1 / 600, rel=0.02)
 
 
+def test_late_grants_are_averaged_like_all_voids():
+    effort = add_round(ComponentEffort(1), 100, {VoidReason.LATE_GRANT: 10, VoidReason.LATE_PUSH: 30})
+    assert effort.late_grant_fraction == pytest.approx(effort.void_fraction / 4) and effort.void_fraction
+
+
 def test_hazard_is_finite_and_needs_several_recent_faults():
     assert add_round(ComponentEffort(1), 1, {VoidReason.LEASE_EXPIRED: 1}).estimate_hazard() == 0
     effort = add_round(ComponentEffort(1), 4, {VoidReason.LEASE_EXPIRED: 4})

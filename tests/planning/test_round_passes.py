@@ -65,6 +65,11 @@ def test_faults_and_a_held_limit_keep_the_trains(sweep, fields):
     assert not slots and any(x.train for x in plan.experiments)
 
 
+@pytest.mark.parametrize(("fraction", "has_slots"), [(0.1, True), (0.2, False)])
+def test_moderate_late_grants_keep_the_passes(sweep, fraction, has_slots):
+    assert bool(plan_round(sweep, void_fraction=fraction, late_grant_fraction=fraction)[1]) == has_slots
+
+
 def test_pass_fits_the_false_alarm_balance(sweep):
     funds = replace(summarize_funds(sweep._demands.values(), 1), balance=0.6)
     plan, slots = plan_round(sweep, false_alarm_funds=funds)

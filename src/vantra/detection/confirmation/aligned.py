@@ -24,8 +24,9 @@ from vantra.detection.readings.phases import CompletedPush, HoldContext, Push
 from vantra.detection.readings.sensor import MAX_READING
 from vantra.experiment.lag import FloatArray
 from vantra.experiment.trains import recover_schedule
+from vantra.leasing.rules import compute_push_end
 from vantra.protocol.alignment import EARLIEST_WRITE_OFFSET, LATEST_WRITE_OFFSET
-from vantra.protocol.records import LeaseState, Observation
+from vantra.protocol.records import Observation
 from vantra.protocol.rounds import Experiment, TrainDesign
 
 # After this many trains without a decision, relays may be taking the power away, so the bystanders hold.
@@ -221,10 +222,11 @@ class AlignedTrains:
         self._log_ratios: dict[str, FloatArray] = {}  # Unless the train's timing is not proven.
         self.untested: list[Experiment] = []  # Each may have begun, so it must use its level or spend it.
         completed = {x.experiment.id: x for x in pushes if isinstance(x, CompletedPush)}
-        cancelled_ids = {x.experiment_id for x in context.leases if x.state is LeaseState.CANCELLED}
+        # A lease that was voided before its first push cannot depend on the draw.
+        unstarted_ids = {x.experiment_id for x in context.leases if compute_push_end(x) == -math.inf}
         for experiment in map(index.experiments.__getitem__, index.holds[observation.loop].confirmations):
             suspect = suspects.get(ledger.sender_indexes.get(experiment.sender, -1))
-            has_begun = experiment.lease_start < observation.end and experiment.id not in cancelled_ids
+            has_begun = experiment.lease_start < observation.end and experiment.id not in unstarted_ids
             if not (suspect and experiment.train and experiment.aligned_loops and has_begun):
                 continue
             members = list_members(index.topology, ledger, ledger.channels[suspect.channel])

@@ -26,7 +26,7 @@ LAST_CELL_COUNT = 1  # The last cell follows from the others, so it yields nothi
 LOCK_PRICE, LATE_LOCK_PRICE = 0.3, 2.0
 # The fraction of a train for which a bystander waits, if its trials last a whole number of cells, or not.
 SYNCHRONOUS_WAIT_FRACTION, OTHER_WAIT_FRACTION = 0.1, 0.65
-# Any void spends an aligned train's attempt. With more faults, that lowers all levels by more than it saves.
+# A void after its grant spends an aligned train's attempt. More of them lower all levels by too much.
 MAX_VOID_FRACTION = 0.05
 
 
@@ -70,7 +70,7 @@ def select_aligned_trains(fleet: FleetArrays, demand: RoundDemand, requests: Req
     """Return `requests` with the shapes of the aligned trains. Those of a probe on a resource agree."""
     if not (demand.alignment_offers and demand.can_align.any() and requests.holds_relays.any()):
         return requests
-    if demand.void_fraction > MAX_VOID_FRACTION:
+    if demand.untolerated_void_fraction > MAX_VOID_FRACTION:
         return requests
     rows, trains = np.flatnonzero(requests.holds_relays), requests.select_rows(requests.holds_relays)
     counts = _count_aligned_cells(fleet, demand, trains)

@@ -134,6 +134,7 @@ class RoundDemand:
     def __init__(self, fleet: FleetArrays, request: RoundRequest) -> None:
         self._fleet = fleet
         self.void_fraction = request.void_fraction
+        self.untolerated_void_fraction = request.untolerated_void_fraction
         self.hazard_per_cell = request.hazard_per_second * fleet.cell_seconds
         # For which a lock can be busy until the deadline.
         self.remaining_cells = max(LOCK_DUTY_FRACTION * request.remaining_seconds / fleet.cell_seconds, 1.0)

@@ -164,7 +164,7 @@ def interleave_trains(
     jobs: Jobs,
 ) -> tuple[Requests, IntArray]:
     """Turn trains of `jobs` into slots, in place. Return the requests that remain, and their jobs."""
-    if not demand.slot_requests or demand.void_fraction > MAX_VOID_FRACTION:
+    if not demand.slot_requests or demand.untolerated_void_fraction > MAX_VOID_FRACTION:
         return requests, request_jobs
     by_resource = _list_candidates(fleet, demand, requests, request_jobs, jobs)
     max_grants = np.full(len(jobs.senders), np.inf, np.float32)

@@ -7,6 +7,10 @@ import msgspec
 
 from vantra.protocol.verdicts import ReceiverDemand
 
+# A late grant prevents its push, so it spends no aligned train's attempt. Up to this fraction, aligned trains
+# and passes stay cheaper than held trains. See journal/held-time-at-full-size.md.
+MAX_TOLERATED_LATE_FRACTION = 0.1
+
 
 class GuardrailMargins(msgspec.Struct, frozen=True):
     """For a loop whose push has violated a guardrail."""
@@ -52,9 +56,14 @@ class RoundRequest(msgspec.Struct, frozen=True, kw_only=True):
     held_limit: int | None = None  # A partition's quota. It replaces the limit of `max_held_fraction`.
     hold_slack_seconds: float = 0.0  # Kept free below each cap, for scheduling delays.
     void_fraction: float = 0.0  # Of the experiments of recent rounds, lost to faults.
+    late_grant_fraction: float = 0.0  # Of the same experiments. It is a part of `void_fraction`.
     hazard_per_second: float = 0.0  # At which faults have recently interrupted running experiments.
     unproductive_round_count: float = 0.0  # Consecutive rounds that have decided no pair.
     remaining_fraction: float = 1.0  # Of the time from the sweep's start to its deadline.
     remaining_seconds: float = math.inf  # Of that time.
     false_alarm_funds: FalseAlarmFunds = FalseAlarmFunds()
     seed: int = 0
+
+    @property
+    def untolerated_void_fraction(self) -> float:
+        return self.void_fraction - min(self.late_grant_fraction, MAX_TOLERATED_LATE_FRACTION)

@@ -48,6 +48,7 @@ class ComponentEffort(msgspec.Struct, frozen=True):
     started_count: float = 0.0
     started_seconds: float = 0.0
     interrupted_count: float = 0.0
+    late_grant_fraction: float = 0.0  # The part of `void_fraction` that had this reason.
 
     def estimate_hazard(self) -> float:
         """Return the rate per second at which faults interrupt a running experiment."""
@@ -66,6 +67,7 @@ class ComponentEffort(msgspec.Struct, frozen=True):
     def add_round(self, plan: RoundPlan, usage: RoundUsage) -> "ComponentEffort":
         weight = VOIDED_ROUND_WEIGHT if sum(usage.voids.values()) == usage.experiment_count else 1.0
         fraction = sum(usage.voids.get(x, 0) for x in FAULT_REASONS) / max(1, usage.experiment_count)
+        late_fraction = usage.voids.get(VoidReason.LATE_GRANT, 0) / max(1, usage.experiment_count)
         interrupted_count = sum(usage.voids.get(x, 0) for x in INTERRUPTION_REASONS)
         started_count = usage.experiment_count - sum(usage.voids.values()) + interrupted_count
         lease_seconds = sum(x.lease_end - x.lease_start for x in plan.experiments)
@@ -79,6 +81,8 @@ class ComponentEffort(msgspec.Struct, frozen=True):
             round_count=self.round_count + weight,
             push_seconds=self.push_seconds + sum(x.end - x.start for x in plan.experiments),
             void_fraction=self.void_fraction + VOID_FRACTION_WEIGHT * (fraction - self.void_fraction),
+            late_grant_fraction=self.late_grant_fraction
+            + VOID_FRACTION_WEIGHT * (late_fraction - self.late_grant_fraction),
             held_seconds=self.held_seconds + sum(loop.held_seconds for loop in usage.loops.values()),
         )
 
