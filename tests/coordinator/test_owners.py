@@ -107,7 +107,11 @@ def test_disconnected_sites_get_numbers_for_several_owners(loops, expected_count
     assert bundle_components(topology, cut_fleet(topology, 200, assignment), 200) == assignment
 
 
-@pytest.mark.parametrize("loops", [RING, STAR, MESH], ids=["ring", "three partitions meet", "dual feeds"])
+@pytest.mark.parametrize(
+    "loops",
+    [RING, STAR, MESH, build_chain(36, is_ring=True)],
+    ids=["ring", "three partitions meet", "dual feeds", "moving borders"],
+)
 def test_owners_map_a_connected_fleet_through_their_failures(loops):
     result = run_sweep(loops, OWNER_FAILURES)
     assert list_failed_checks(result) == []
