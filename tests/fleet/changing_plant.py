@@ -190,7 +190,6 @@ class ChangingPlant:
             read=functools.partial(self._read_channels, loop_id),
             read_parameters=self._read_parameters if self.has_readback and loop_id == "sender" else None,
             max_apply_seconds=0,
-            reports_objective=False,  # Its reads would draw from the noise of the holds.
             clock=deployment.event_loop,
             rng=rng,
             connector=SimulatedConnector(deployment.network, process, deployment.nodes, rng),

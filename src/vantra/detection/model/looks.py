@@ -27,7 +27,7 @@ from vantra.detection.model.look_assessment import (
 )
 from vantra.detection.model.regression import SegmentFit
 from vantra.detection.model.screening import MIN_MARGIN_FRACTION
-from vantra.detection.model.spread import VARIANCE_FACTOR, measure_spreads
+from vantra.detection.model.spread import VARIANCE_FACTOR, is_explained_by_mean, measure_spreads
 from vantra.experiment.lag import FloatArray, Lag
 
 # Even on a channel that has shown none, a rare spike is likelier than a response in a part of a pulse.
@@ -97,7 +97,14 @@ def list_looks(channel: ChannelState, fits: Sequence[SegmentFit], indexes: Index
             rows += tests.item(look), fit_index, look, is_disturbed[look], tails.get(look, 0.0)
     table = np.array(rows, float).reshape(-1, 5).T
     tests, fit_indexes, looks = table[:3].astype(np.intp)
-    return LookTable(fits, tests, fit_indexes, looks, np.concatenate(spreads), table[3] > 0, table[4])
+    sums = np.concatenate(spreads)
+    # The log-likelihoods remain, so that the variance rule keeps such a test open.
+    log_likelihoods = np.maximum(np.bincount(tests, sums[:, 0]), np.bincount(tests, sums[:, -1]))
+    for test in (log_likelihoods > CERTAIN_SCORE).nonzero()[0].tolist():
+        test_looks = [(fits[fit_indexes[x]], int(looks[x])) for x in (tests == test).nonzero()[0]]
+        if is_explained_by_mean(test_looks, channel.model.noise.unit):
+            sums[tests == test, 1] = 0.0
+    return LookTable(fits, tests, fit_indexes, looks, sums, table[3] > 0, table[4])
 
 
 def _summarize_spreads(sums: FloatArray) -> Spreads:

@@ -1,5 +1,7 @@
 """Test whether a push raises a channel's standard deviation, from the changes between its readings."""
 
+from collections.abc import Sequence
+
 import numpy as np
 
 from vantra.detection.arrays import IndexArray
@@ -16,6 +18,7 @@ SMALLER_FRACTION = 0.4
 MIN_VARIANCE_RATIO = 4.0
 NEUTRAL_FRACTION = 0.1  # Of a response, below which a reading is a reference.
 REFERENCE_COUNT = 10
+MIN_CONSTANT_READING_COUNT = 3  # Fewer pushed readings of a spread can be equal by chance.
 _LOWER_QUARTILE = 0.1015  # Of a squared standard normal variable.
 
 
@@ -63,14 +66,16 @@ def _measure_reference(fit: SegmentFit, squares: FloatArray, look: int) -> float
     return float(np.sort(squares[nearest])[(len(nearest) - 1) // 2]) / MEDIAN_DEVIATION**2
 
 
-def measure_spreads(fit: SegmentFit, unit: float, looks: IndexArray) -> FloatArray:
-    """Return four sums for each of `looks`.
+def measure_spreads(
+    fit: SegmentFit, unit: float, looks: IndexArray, residuals: FloatArray | None = None
+) -> FloatArray:
+    """Return four sums for each of `looks`. `residuals` replace those of `fit`.
 
     They are the log-likelihood ratio of the rise that must be found, the excess squared changes, their
     weight, and the log-likelihood ratio of a smaller rise, which a noise unit that is too large would hide.
     """
-    design = fit.design
-    squares = ((fit.residuals[1:] - fit.residuals[:-1]) * design.scale) ** 2
+    design, residuals = fit.design, fit.residuals if residuals is None else residuals
+    squares = ((residuals[1:] - residuals[:-1]) * design.scale) ** 2
     (ordered := squares.copy()).sort()
     variance = max(2 * unit**2, ordered.item(len(squares) // 4) / _LOWER_QUARTILE / 2)
     responses = design.own_lag_responses
@@ -82,3 +87,24 @@ def measure_spreads(fit: SegmentFit, unit: float, looks: IndexArray) -> FloatArr
         if (reference := _measure_reference(fit, squares, looks[row])) > MIN_VARIANCE_RATIO * variance:
             sums[row] = _score_changes(squares, responses, looks[row : row + 1], reference, *constants)
     return sums
+
+
+def is_explained_by_mean(looks: Sequence[tuple[SegmentFit, int]], unit: float) -> bool:
+    """Return whether one effect on the mean, common to all `looks` at a test, leaves no evidence of a spread.
+
+    A fit that expects a spread does not fit the mean, whose edges would then sustain that spread.
+    """
+    responses = [fit.design.own_lag_responses[:, look] for fit, look in looks]
+    if sum(np.count_nonzero(x > x.max() / 2) for x in responses) < MIN_CONSTANT_READING_COUNT:
+        return False
+    series = [
+        (fit.residuals + fit.compute_probe_response(*fit.design.looks[look].item()[:2])) * fit.design.scale
+        for fit, look in looks
+    ]
+    steps, changes = (np.concatenate([np.diff(x) for x in parts]) for parts in (responses, series))
+    effect = float(steps @ changes) / (float(steps @ steps) + 1e-12)
+    sums = sum(
+        measure_spreads(fit, unit, np.array([look]), (values - effect * response) / fit.design.scale)[0]
+        for (fit, look), values, response in zip(looks, series, responses, strict=True)
+    )
+    return bool(np.asarray(sums)[[0, -1]].max() < 0)

@@ -9,7 +9,7 @@ from collections.abc import Collection, Sequence
 import numpy as np
 
 from vantra.detection.arrays import IndexArray, mark_members
-from vantra.detection.channel import ChannelState
+from vantra.detection.channel import VISIBLE_SCORE, ChannelState
 from vantra.detection.evidence import ChannelModel, Table
 from vantra.detection.model.coincidences import measure_coincidences
 from vantra.detection.model.design import compute_median
@@ -49,9 +49,11 @@ def update_tests(channel: ChannelState, senders: set[int] | None, context: PairC
     previous, searched_senders = channel.tests.copy(), {*context.measured_senders, *(senders or ())}
     for _ in range(MAX_PASS_COUNT):
         terms, had_coincidence = describe_terms(channel), channel.model.noise.has_coincidence
+        had_spread = channel.tests["is_variance"] & (channel.tests["score"] > VISIBLE_SCORE)
         fits = _update_tests_once(channel, senders, context, previous, searched_senders)
         searched_senders = list_changed_senders(terms, describe_terms(channel))
-        if not searched_senders and channel.model.noise.has_coincidence <= had_coincidence:
+        has_lost_spread = (had_spread & ~channel.tests["is_variance"]).any()  # It has widened the errors.
+        if not (searched_senders or has_lost_spread or channel.model.noise.has_coincidence > had_coincidence):
             break
         senders = None
     return fits[-1] if fits and fits[-1].segment is channel.model.segments[-1] else None
