@@ -103,3 +103,20 @@ def test_suspect_has_the_size_that_its_train_will_show_and_an_error_that_covers_
     hold.is_cleared(channel, response + hold.draw_noise(0), has_train=True)
     effect, error = channel.tests[["effect", "error"]][0].item()
     assert effect < 20 and effect + 2 * error > 35
+
+
+@pytest.mark.parametrize("gain", [25, 100])
+def test_slow_response_that_has_failed_a_train_is_listed_with_its_steady_state(gain):
+    """Within a step test of 300 s, a time constant of 450 s resembles a ramp."""
+
+    class FailingSweep(StrictSweep):
+        has_failed = False
+
+        def list_applied_pulses(self, experiment):
+            is_skipped, self.has_failed = not self.has_failed, self.has_failed or bool(experiment.design)
+            return () if experiment.design and is_skipped else experiment.pulses
+
+    scenario = build_scenario("ab", [build_coupling("ab", gain, side="high", time_constant_seconds=450)])
+    effects = [FailingSweep(scenario, seed).run_rounds()["a", "b"].effects[0] for seed in range(6)]
+    assert [x.horizon_seconds for x in effects] == [None] * 6
+    assert [x.effect for x in effects] == pytest.approx([gain] * 6, rel=0.25)

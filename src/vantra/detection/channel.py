@@ -182,6 +182,12 @@ class ChannelState:
         sign = 1.0 if is_variance else HARMFUL_SIGNS[self.configuration.goal]
         return bool(sign * effect > max(self.min_effect - error, 0.0))
 
+    def compute_reached_fraction(self, sender: int, probe: int, seconds: float) -> float:
+        """Return the fraction of the probe's fitted steady state that a push of `seconds` reaches."""
+        neighbor = self.model.neighbors[sender]
+        lag = shape.rise if (shape := neighbor.shapes.get(probe)) else neighbor.lag or self.own_lag
+        return -math.expm1(-max(seconds - lag.delay, 0.0) / (lag.time_constant or 1e-9))
+
     def is_unsettled(self, sender: int, probe: int) -> bool:
         """Return whether the probe's fitted response is too slow for any push to show its steady state."""
         neighbor = self.model.neighbors[sender]
@@ -202,8 +208,10 @@ class ChannelState:
         is_helpful = (HARMFUL_SIGNS[self.configuration.goal] * tests["effect"] < 0).all()
         if neighbor.is_confirmed and neighbor.shapes and is_helpful and not neighbor.spreads:
             return True
-        # A spread explains excursions, and a shape often needs a second train, with washouts.
-        has_failed = tests["failure_count"] > bool(neighbor.shapes)
+        # A spread explains excursions. A shape often needs a second train, with washouts, and so does a lag
+        # that exceeds the cells of the first one.
+        is_slow = (neighbor.lag or self.own_lag).total_seconds > self.horizon_seconds
+        has_failed = tests["failure_count"] > bool(neighbor.shapes or is_slow)
         has_failed &= np.abs(tests["effect"]) > STRONG_MULTIPLE * self.min_effect  # Noise fails a weaker one.
         return bool(not neighbor.spreads and (has_failed | (tests["raw_bound"] > 0)).any())
 

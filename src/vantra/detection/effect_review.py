@@ -26,6 +26,7 @@ MAX_STEP_EXPERIMENT_COUNT = 24  # Of a pair. Its sender's limits may never allow
 MIN_SUPPORTING_SCORE = 1.0  # Of a step test that has the sign of a listed effect.
 MIN_REPLACING_SCORE = 2.0  # Of one that replaces an estimate from the raw readings.
 MAX_OWN_LAG_FRACTION = 0.25  # Of a step test's pulse, for its shape alone to show a ramp.
+MIN_RESPONSE_TRIALS = 2  # Of a step test's pulse, after the response's delay.
 MAX_RELATIVE_ERROR = 0.1  # Of a precise step test.
 MAX_RELATIVE_DIFFERENCE = 0.15  # Between such a test and an estimate that it confirms.
 
@@ -38,6 +39,13 @@ def _list_reviewed_rows(channel: ChannelState, sender: int) -> list[int]:
         for row, (probe, score) in zip(rows, channel.tests[["probe", "score"]][rows].tolist(), strict=True)
         if score > VISIBLE_SCORE or channel.get_probe_factor(sender, probe) == 1
     ]
+
+
+def _starts_within_step(channel: ChannelState, sender: int, probe: int) -> bool:
+    """Return False if the probe's fitted delay leaves a step test nothing to measure."""
+    seconds = compute_step_seconds(channel) - MIN_RESPONSE_TRIALS * channel.trial_seconds
+    has_raw_response = bool(channel.model.neighbors[sender].raw_responses)
+    return has_raw_response or channel.compute_reached_fraction(sender, probe, max(seconds, 1.0)) > 0
 
 
 def _is_finished(channel: ChannelState, step: StepSize, largest_size: float) -> bool:
@@ -59,7 +67,7 @@ def select_step_tests(ledger: Ledger) -> dict[int, Suspect]:
             ):
                 continue
             keys = {x: (sender, int(channel.tests["probe"][x])) for x in _list_reviewed_rows(channel, sender)}
-            steps = {row: measure_step(channel, key) for row, key in keys.items()}
+            steps = {x: measure_step(channel, y) for x, y in keys.items() if _starts_within_step(channel, *y)}
             largest_size = max((abs(x.effect) for x in steps.values() if x), default=0.0)
             attempts = [
                 (count_step_attempts(channel, keys[row]), row)
@@ -69,15 +77,6 @@ def select_step_tests(ledger: Ledger) -> dict[int, Suspect]:
             if attempts and min(attempts)[0] < MAX_ATTEMPT_COUNT:
                 selected[sender] = Suspect(index, min(attempts)[1])
     return selected
-
-
-def _predict_change(channel: ChannelState, sender: int, effect: Effect, seconds: float) -> float:
-    """Return the part of `effect` that a push of `seconds` reaches."""
-    model, probe = channel.build_signal_model(), effect.probe_index
-    if probe in model.neighbors[sender].raw_responses:
-        return effect.effect
-    lag = shape.rise if (shape := model.get_shape(sender, probe)) else model.get_lag(sender)
-    return effect.effect * -math.expm1(-max(seconds - lag.delay, 0.0) / (lag.time_constant or 1e-9))
 
 
 def _convert_to_rate(channel: ChannelState, effect: Effect, seconds: float) -> Effect:
@@ -92,12 +91,29 @@ def _convert_to_rate(channel: ChannelState, effect: Effect, seconds: float) -> E
     )
 
 
-def _is_integrating(channel: ChannelState, is_unsettled: bool, step: StepSize | None) -> bool:
-    """Return whether a response is a ramp. The readings of a counter are rates already."""
+def _is_precise(step: StepSize) -> bool:
+    return step.error < MAX_RELATIVE_ERROR * abs(step.effect)
+
+
+def _is_consistent(expected: float, step: StepSize) -> bool:
+    """Return whether `step` agrees with a nonzero `expected` change."""
+    error = 0.0 if _is_precise(step) else step.error
+    tolerance = max(MAX_RELATIVE_DIFFERENCE * abs(step.effect), VISIBLE_SCORE * error)
+    return bool(expected) and abs(expected - step.effect) <= tolerance
+
+
+def _is_integrating(
+    channel: ChannelState, is_unsettled: bool, is_confirmed_lag: bool, step: StepSize | None
+) -> bool:
+    """Return whether a response is a ramp. The readings of a counter are rates already.
+
+    A slow lag resembles a ramp within one pulse. If the fitted one predicts `step` (`is_confirmed_lag`), it
+    decides, because it also rests on the decay after every pulse.
+    """
     if channel.model.counter.is_counter or channel.configuration.kind == "gauge":
         return False
     # An undeclared level that a step test shows to settle has met a limit, or leaks.
-    is_ramp = step and step.rate and step.is_significant
+    is_ramp = step and step.rate and step.is_significant and not is_confirmed_lag
     if step and channel.model.own_lag.is_verified:  # A gauge this slow resembles a ramp within one pulse.
         is_ramp = is_ramp and channel.own_lag.total_seconds < MAX_OWN_LAG_FRACTION * step.seconds
     return bool(channel.is_level or is_ramp or (is_unsettled and not (step and step.has_settled)))
@@ -130,7 +146,12 @@ def _review_effect(
     """Return `effect` as far as `step` supports it, or the effect that `step` shows instead, if any."""
     responses, probe = channel.model.neighbors[sender].raw_responses, effect.probe_index
     is_unsettled = probe not in responses and channel.is_unsettled(sender, probe)
-    is_integrating = _is_integrating(channel, is_unsettled, step)
+    seconds = step.seconds if step else effect.longest_push_seconds or channel.horizon_seconds
+    expected, min_error = effect.effect, 0.0
+    if probe not in responses:
+        expected *= channel.compute_reached_fraction(sender, probe, seconds)
+    is_confirmed_lag = bool(step and probe not in responses and _is_consistent(expected, step))
+    is_integrating = _is_integrating(channel, is_unsettled, is_confirmed_lag, step)
     # Without a shape, an estimate depends on the pulses that happened to precede it.
     if step and probe in responses and abs(step.effect) > MIN_REPLACING_SCORE * step.error:
         return _adopt_step(channel, effect, step, is_integrating)
@@ -138,25 +159,16 @@ def _review_effect(
     if is_paired and step and not (step.is_significant or is_integrating):
         # The trains have shown a latch's whole swing. A push causes that or nothing, depending on its state.
         return replace(effect, effect=effect.effect / 2, effect_error=abs(effect.effect) / 4)
-    seconds = step.seconds if step else effect.longest_push_seconds or channel.horizon_seconds
-    expected, min_error = _predict_change(channel, sender, effect, seconds), 0.0
     if step:
-        difference, is_precise = (
-            abs(expected - step.effect),
-            step.error < MAX_RELATIVE_ERROR * abs(step.effect),
-        )
-        tolerance = max(
-            MAX_RELATIVE_DIFFERENCE * abs(step.effect), VISIBLE_SCORE * step.error * (not is_precise)
-        )
         has_no_steady_state = is_integrating or is_unsettled or seconds < compute_step_seconds(channel)
-        if difference > tolerance or not expected or (is_precise and has_no_steady_state):
+        if not _is_consistent(expected, step) or (_is_precise(step) and has_no_steady_state):
             is_latch = any(x.is_paired and x.effect * step.effect < 0 for x in responses.values())
             return _adopt_step(channel, effect, step, is_integrating, is_latch or is_unsettled)
         is_supported = math.copysign(1.0, expected) * step.effect > MIN_SUPPORTING_SCORE * step.error
         if not is_supported and responses and probe not in responses:
             return None  # Only the model shows it, which the sender's other probe has refuted.
         # Two errors reach the part of the difference that the step test's own error does not explain.
-        min_error = math.sqrt(max(difference**2 - step.error**2, 0.0)) / 2
+        min_error = math.sqrt(max((expected - step.effect) ** 2 - step.error**2, 0.0)) / 2
     if (is_integrating or is_unsettled) and expected:
         error = max(effect.effect_error * expected / effect.effect, min_error)
         effect = replace(effect, effect=expected, effect_error=error, longest_push_seconds=seconds)
@@ -195,7 +207,10 @@ def review_effects(
         return effects
     effects, model = list(effects), channel.model
     probes = channel.tests["probe"][_list_reviewed_rows(channel, sender)].tolist()
-    steps = {probe: measure_step(channel, (sender, probe)) for probe in probes}
+    steps = {
+        x: measure_step(channel, (sender, x)) if _starts_within_step(channel, sender, x) else None
+        for x in probes
+    }
     paired = [x for x, y in model.neighbors[sender].raw_responses.items() if y.is_paired]
     for probe, step in steps.items():
         key = model.id, probe, "mean"
