@@ -40,6 +40,13 @@ def test_level_of_a_look_is_compared_with_the_drift_of_the_washouts(timed_levels
     assert has_steady_level(RISING_WASHOUT, looks, min_event=2.0) == is_steady
 
 
+@pytest.mark.parametrize(("cycle_hours", "is_steady"), [(0.75, True), (1.7, True), (2.2, False)])
+def test_washouts_of_the_next_two_holds_cover_a_look_unless_the_cycle_is_long(cycle_hours, is_steady):
+    washout = Washout(steady_levels=[120.0, 140.0], steady_times=[cycle_hours * HOUR, 2 * cycle_hours * HOUR])
+    looks = WashoutLooks(levels=[101.0], timed_levels=[(0.0, 101.0)])
+    assert has_steady_level(washout, looks, min_event=2.0) == is_steady
+
+
 @pytest.mark.parametrize(("steady_levels", "is_steady"), [([100.0, 102.0], True), ([100.0], False)])
 def test_two_washouts_without_drift_cover_a_look_at_any_time(steady_levels, is_steady):
     looks = WashoutLooks(levels=[105.0], timed_levels=[(30 * HOUR, 105.0)])

@@ -25,6 +25,8 @@ from vantra.experiment.rule_ids import RuleId
 
 # In multiples of the smallest event, the distance from a level that is corrected for drift.
 MAX_CORRECTED_DISTANCE = 3.0
+# From a look to the farther of two washouts: twice the longest cycle of holds that the product allows.
+MAX_LINE_SECONDS = math.sqrt(2) * MAX_DRIFT_SECONDS
 # From the first of these counts, each hold that misses a washout halves it. From the other, none is required.
 HALVING_COUNT, MAX_MISSED_COUNT = 2, 4
 START_TOLERANCE_TRIALS = 2  # A hold begins at a trial boundary, and its first reading is up to a trial later.
@@ -36,7 +38,9 @@ def _predict_level(washout: Washout, time: float) -> float | None:
     # Evidence that was stored without times has more levels, which come first.
     points = zip(reversed(washout.steady_times), reversed(washout.steady_levels), strict=False)
     nearest = sorted(points, key=lambda point: abs(point[0] - time))[:2]
-    if len(nearest) < 2 or abs(nearest[1][0] - time) > MAX_DRIFT_SECONDS:
+    intervals = [abs(x - time) for x, _ in nearest]
+    # The curvature of a daily cycle causes an error in proportion to the product of the two intervals.
+    if len(nearest) < 2 or intervals[1] > MAX_LINE_SECONDS or math.prod(intervals) > MAX_DRIFT_SECONDS**2:
         return None
     (first_time, first_level), (second_time, second_level) = nearest
     return first_level + (second_level - first_level) * (time - first_time) / (second_time - first_time)
