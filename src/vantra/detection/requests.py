@@ -64,7 +64,8 @@ MAX_SIZING_COUNT = 3  # Trains after a confirmation.
 MAX_UNCONFIRMED_SPREAD_COUNT = 2  # Senders that hold for a channel because they seem to raise its spread.
 LATE_READING_COUNT = 2  # After the expected fall of a response with its own shape.
 # A channel's first looks follow a washout if they fit this many holds, and it is below this fraction of each.
-MAX_SHORT_PASS_HOLD_COUNT, MAX_FIRST_WASHOUT_FRACTION = 4, 0.4
+MAX_SHORT_PASS_HOLD_COUNT, MAX_FIRST_WASHOUT_FRACTION = 4, 0.6
+MIN_FIRST_WASHOUT_CAP_CELLS = 175  # A washout delays all receivers of its sender, whatever their own trials.
 MAX_ADDED_REFERENCE_COUNT = (
     4  # Readings before a hold's first pulse, one for each experiment without a phase.
 )
@@ -435,7 +436,9 @@ def _list_first_washouts(ledger: Ledger, index: int, screening: Table) -> dict[i
     """
     channel, pairs = ledger.channels[index], ledger.pairs
     senders = sorted(set(screening["sender"][screening["is_first"] & ~screening["is_partial"]].tolist()))
-    if not senders or len(channel.tests) * estimate_hold_count(channel) > MAX_SHORT_PASS_HOLD_COUNT:
+    if not senders or channel.max_hold_seconds <= MIN_FIRST_WASHOUT_CAP_CELLS * ledger.settings.trial_seconds:
+        return {}
+    if len(channel.tests) * estimate_hold_count(channel) > MAX_SHORT_PASS_HOLD_COUNT:
         return {}
     washouts = {x: compute_washout_seconds(ledger, index, x) for x in senders if not pairs[x].is_washed_out}
     return {x: y for x, y in washouts.items() if y < MAX_FIRST_WASHOUT_FRACTION * channel.max_hold_seconds}
@@ -452,6 +455,7 @@ def build_payload(ledger: Ledger) -> bytes:
     requests, neighbors, unscreened_channels = [], [], []
     washouts: list[tuple[int, bool, float]] = []
     references: dict[int, float] = defaultdict(float, dict.fromkeys(steps, math.inf))  # By sender.
+    first_washouts = defaultdict[int, float](float)  # By sender.
     empty_count = max((x.empty_count for x in itertools.compress(ledger.pairs, ledger.is_open)), default=0)
     channels = np.zeros(len(ledger.channels) if ledger.is_open.any() else 0, demand.CHANNEL_DTYPE)
     for index, channel in enumerate(ledger.channels[: len(channels)]):
@@ -474,7 +478,7 @@ def build_payload(ledger: Ledger) -> bytes:
                 washouts.append((sender, False, seconds))
                 references[sender] = max(references[sender], compute_washout_reference(ledger, index, sender))
         for sender, seconds in _list_first_washouts(ledger, index, screening).items():
-            washouts.append((sender, False, seconds))
+            first_washouts[sender] = max(first_washouts[sender], seconds)
             references[sender] = math.inf
         washouts += [
             (int(channel.tests["sender"][x.test]), True, compute_train_washout(ledger, x))
@@ -514,5 +518,6 @@ def build_payload(ledger: Ledger) -> bytes:
         ),
         aligned_trains=tuple(filter(None, (offer_aligned_train(ledger, x) for x in suspects.values()))),
         washout_references=tuple((x, y) for x, y in references.items() if y < math.inf),
+        first_washouts=tuple(first_washouts.items()),
     )
     return demand.encode_payload(payload)

@@ -112,6 +112,8 @@ class DemandPayload(msgspec.Struct, frozen=True, array_like=True, gc=False):
     returning_suspects: tuple[int, ...] = ()  # Senders whose suspected response an earlier verdict lists.
     # A sender for whose screening washout the receiver holds only at the end, and for how many seconds.
     washout_references: tuple[tuple[int, float], ...] = ()
+    # A sender, and the seconds of a washout that should precede or follow the first looks at its full probes.
+    first_washouts: tuple[tuple[int, float], ...] = ()
 
 
 _PAYLOAD_DECODER = msgspec.msgpack.Decoder(DemandPayload)

@@ -20,6 +20,7 @@ from vantra.detection.model.hold_residuals import (
 )
 from vantra.detection.model.release_steps import compute_rise_bound
 from vantra.detection.model.responses import MAX_EXCESS_DELAY_TRIALS
+from vantra.detection.rules.drift_lines import is_on_drift_line
 from vantra.detection.rules.interface import Bound, MeasurementRequest, RuleResult
 from vantra.experiment.rule_ids import RuleId
 
@@ -46,6 +47,11 @@ def _predict_level(washout: Washout, time: float) -> float | None:
     return first_level + (second_level - first_level) * (time - first_time) / (second_time - first_time)
 
 
+def _is_near_local_drift(washout: Washout, time: float, level: float, min_event: float) -> bool:
+    expected = _predict_level(washout, time)
+    return expected is not None and abs(level - expected) < MAX_CORRECTED_DISTANCE * min_event
+
+
 def has_steady_level(washout: Washout, looks: WashoutLooks, min_event: float) -> bool:
     """Return whether the levels rule out a large response that has masked the `looks`.
 
@@ -58,8 +64,8 @@ def has_steady_level(washout: Washout, looks: WashoutLooks, min_event: float) ->
     if len(washout.steady_levels) > 1 and max(levels) - min(levels) < MAX_LEVEL_RANGE * min_event:
         return True
     is_unmasked = looks.has_steady_hold or any(
-        (expected := _predict_level(washout, time)) is not None
-        and abs(level - expected) < MAX_CORRECTED_DISTANCE * min_event
+        _is_near_local_drift(washout, time, level, min_event)
+        or is_on_drift_line(washout, time, level, min_event)
         for time, level in looks.timed_levels
     )
     return is_unmasked and not looks.has_step

@@ -16,10 +16,12 @@ from vantra.planning.rounds.cohorts import SENDER_SLOT_COUNT, Cohorts, assign_co
 from vantra.planning.rounds.demand import Requests, RoundDemand
 from vantra.planning.rounds.fleet import FleetArrays
 from vantra.planning.rounds.held_limit import mark_fitting_requests
+from vantra.planning.rounds.train_cohort import choose_train_cohort
 
 # Fraction of a cohort's requests that admitting it may contaminate. At about this fraction, repeating them
 # costs what the simultaneous cohorts save by sharing senders. See journal/round-cohorts.md.
 MAX_COLLISION_FRACTION = 0.15
+MAX_FILLING_COLLISION_FRACTION = 0.3  # The same for the requests of a cohort that is not dense.
 # A request through another resource joins a cohort's pulses if it needs at most this multiple of them.
 MAX_JOINING_RATIO = 1.5
 # A cohort waits for the rest of its last receiver. That time is lost, whereas its work is only deferred.
@@ -29,7 +31,6 @@ WAIT_EXPONENT = 4
 class _Choice(NamedTuple):
     is_chosen: NDArray[np.bool_]  # By cohort.
     is_member: NDArray[np.bool_]  # By loop: the chosen cohorts reserve capacity for it.
-    free_count: int  # Loops that may hold beside them.
 
 
 def _rank_cohorts(
@@ -83,7 +84,7 @@ def _choose_cohorts(
         free_count = max(free_count - len(noisy), 0)
         entries = slice(collisions.indptr[cohort], collisions.indptr[cohort + 1])
         losses[collisions.indices[entries]] += collisions.data[entries]
-    return _Choice(is_chosen, is_member, free_count)
+    return _Choice(is_chosen, is_member)
 
 
 def _mark_cohort_requests(
@@ -101,26 +102,41 @@ def _mark_cohort_requests(
     return np.asarray(is_own | is_possible)
 
 
-def admit_requests(
+def _admit_cohorts(
     fleet: FleetArrays, demand: RoundDemand, requests: Requests, rng: np.random.Generator
 ) -> tuple[RoundDemand, Requests]:
-    """Return the round's requests, whose jobs each fit `fleet.held_limit`, and `demand` as they see it."""
-    loop_count = len(fleet.loop_ids)
-    is_limited, is_screening = fleet.held_limit < loop_count, requests.cell_counts == 0
-    if not (len(requests.senders) and (is_limited or fleet.is_mixed[requests.channels].any())):
-        return demand, requests
     cohorts = assign_cohorts(fleet, demand, requests)
+    loop_count, is_screening = len(fleet.loop_ids), requests.cell_counts == 0
     screening_cohorts = cohorts._replace(request_cohorts=cohorts.request_cohorts[is_screening])
     choice = _choose_cohorts(fleet, demand, requests.select_rows(is_screening), screening_cohorts, rng)
     is_admitted = _mark_cohort_requests(fleet, demand, requests, cohorts, choice)
     is_other = ~is_admitted
     if is_admitted.any():
-        # Other requests are shared by more later, so they only run if half of the capacity is free.
+        # Other requests use the capacity that the cohorts leave, unless they would displace their pulses.
+        losses = estimate_collisions(fleet, requests, cohorts) @ choice.is_chosen.astype(float)
+        losses = losses[cohorts.request_cohorts] * (1 - demand.lateness[requests.senders])
+        is_other &= demand.mark_urgent_requests(requests) | (losses <= MAX_FILLING_COLLISION_FRACTION)
         is_other &= ~(cohorts.is_dense[cohorts.request_cohorts] & is_screening)
-        is_other &= demand.mark_urgent_requests(requests) | (2 * choice.free_count >= fleet.held_limit)
-    if is_limited:  # Further receivers would make the jobs of a cohort's senders too large.
+    if (
+        fleet.held_limit < loop_count
+    ):  # Further receivers would make the jobs of a cohort's senders too large.
         is_other &= (np.bincount(requests.senders, is_admitted, loop_count) == 0)[requests.senders]
     is_subtracting = np.bincount(requests.channels, is_admitted, len(fleet.channel_loops)) > 0
     is_admitted[is_other] = mark_fitting_requests(fleet, demand, requests.select_rows(is_other))
     requests = requests.select_rows(is_admitted)
     return demand.restrict_holds(requests, is_subtracting, choice.is_member), requests
+
+
+def admit_requests(
+    fleet: FleetArrays, demand: RoundDemand, requests: Requests, rng: np.random.Generator
+) -> tuple[RoundDemand, Requests]:
+    """Return the round's requests, whose jobs each fit `fleet.held_limit`, and `demand` as they see it."""
+    is_limited = fleet.held_limit < len(fleet.loop_ids)
+    if not (len(requests.senders) and (is_limited or fleet.is_mixed[requests.channels].any())):
+        return demand, requests
+    if is_limited and (trains := choose_train_cohort(fleet, demand, requests, rng)):
+        requests, demand = requests.select_rows(trains.is_admitted), demand.restrict_relays(trains.is_member)
+        if trains.is_exclusive:
+            is_restricted = np.ones(len(fleet.channel_loops), bool)
+            return demand.restrict_holds(requests, is_restricted, trains.is_member), requests
+    return _admit_cohorts(fleet, demand, requests, rng)

@@ -87,6 +87,7 @@ class Requests(NamedTuple):
     is_aligned: NDArray[np.bool_]  # It `holds_relays`, except for the loops that can align their trials.
     reference_cells: IntArray  # If not 0, the receiver holds only for this last part of the washout.
     is_sizing_pulse: NDArray[np.bool_]  # It has replaced a sizing train; see `saturation`.
+    is_washout_optional: NDArray[np.bool_]  # See `DemandPayload.first_washouts`.
 
     @property
     def probe_keys(self) -> IntArray:
@@ -139,6 +140,8 @@ class RoundDemand:
         # For which a lock can be busy until the deadline.
         self.remaining_cells = max(LOCK_DUTY_FRACTION * request.remaining_seconds / fleet.cell_seconds, 1.0)
         self.lock_prices = SATURATED_LOCK_PRICE * fleet.is_saturated  # By sender.
+        # By loop: it holds for the trains whose bystanders exceed the held limit; see `train_cohort`.
+        self.is_train_member: NDArray[np.bool_] | None = None
         self._read_constraints(request)
         self._read_payloads(request)
         # By sender, from 0 to 1: how much the sweep's duration matters more than its held time.
@@ -169,6 +172,12 @@ class RoundDemand:
         restricted.hold_shares = cells / np.bincount(loops, cells + 1e-9)[loops]
         return restricted
 
+    def restrict_relays(self, is_member: NDArray[np.bool_]) -> "RoundDemand":
+        """Return a copy with `is_train_member`."""
+        restricted = copy.copy(self)
+        restricted.is_train_member = is_member
+        return restricted
+
     def list_required_loops(self, requests: Requests) -> tuple[IntArray, IntArray]:
         """Return (request index, loop) for each train and each neighbor that must hold for it.
 
@@ -196,6 +205,8 @@ class RoundDemand:
         """Return those of `list_bystanders` that hold for their trains."""
         rows, loops = self.list_bystanders(requests)
         is_held = ~(requests.is_aligned[rows] & self.can_align[loops])
+        if self.is_train_member is not None:
+            is_held &= self.is_train_member[loops] | (np.bincount(rows)[rows] < self._fleet.held_limit)
         return rows[is_held], loops[is_held]
 
     def list_bystanders(self, requests: Requests) -> tuple[IntArray, IntArray]:
@@ -288,6 +299,7 @@ class RoundDemand:
         indexes, encoded_payloads, channel_parts, neighbor_parts, row_counts = [], [], [], [], []
         is_carried = np.zeros(len(fleet.senders.values), bool)  # By pair.
         self._washout_cells = np.zeros((len(fleet.senders.values), 2), np.int32)  # By pair: screening, train.
+        self._first_washout_cells = np.zeros(len(fleet.senders.values), np.int16)  # By pair.
         self._reference_cells = np.zeros(len(fleet.senders.values), np.int16)  # By pair.
         self._priorities = np.full(len(fleet.senders.values), UNMAPPED_PRIORITY, np.int32)  # By pair.
         self._is_exposed, self._may_borrow, self._is_returning, self._is_paired = np.zeros(
@@ -317,6 +329,9 @@ class RoundDemand:
                     for sender, seconds in payload.washout_references:
                         cells = min(math.ceil(seconds / fleet.cell_seconds), MAX_ROUND_CELLS)
                         self._reference_cells[fleet.senders.offsets[index] + sender] = cells
+                    for sender, seconds in payload.first_washouts:
+                        cells = min(math.ceil(seconds / fleet.cell_seconds), MAX_ROUND_CELLS)
+                        self._first_washout_cells[fleet.senders.offsets[index] + sender] = cells
                     if summary.pair_priorities:
                         self._priorities[slice(*fleet.senders.offsets[index : index + 2])] = (
                             summary.pair_priorities
@@ -432,6 +447,8 @@ class RoundDemand:
         )
         pairs = fleet.senders.offsets[receivers] + rows["sender"]
         washouts = self._washout_cells[pairs, np.sign(counts)]
+        first_washouts = self._first_washout_cells[pairs] * (rows["is_first"] & ~rows["is_partial"])
+        is_optional, washouts = (first_washouts > 0) & (washouts == 0), np.maximum(washouts, first_washouts)
         selected = np.flatnonzero(washouts)
         limits = self._compute_washout_limits(
             receivers[selected], senders[selected], channels[selected], counts[selected] > 0
@@ -466,6 +483,7 @@ class RoundDemand:
             np.zeros(len(rows), bool),
             (counts == 0) * self._reference_cells[pairs],
             np.zeros(len(rows), bool),
+            is_optional,
         )
 
     def _compute_washout_limits(

@@ -8,7 +8,7 @@ from vantra.planning.rounds.demand import Requests, RoundDemand
 from vantra.planning.rounds.fleet import FleetArrays
 
 
-def _list_needed_loops(
+def list_needed_loops(
     fleet: FleetArrays, demand: RoundDemand, requests: Requests
 ) -> tuple[IntArray, IntArray]:
     """Return (request index, loop) for each loop that a request needs. Optional ones count if they fit."""
@@ -31,7 +31,7 @@ def mark_fitting_requests(fleet: FleetArrays, demand: RoundDemand, requests: Req
     is_kept = np.ones(len(requests.senders), bool)
     if fleet.held_limit >= len(fleet.loop_ids) or not len(is_kept):
         return is_kept
-    rows, loops = _list_needed_loops(fleet, demand, requests)
+    rows, loops = list_needed_loops(fleet, demand, requests)
     groups = np.unique(requests.probe_keys, return_inverse=True)[1][rows]
     counts = count_distinct(groups, loops)
     by_group, by_row = group_values(groups, rows, len(counts)), group_values(rows, loops, len(is_kept))

@@ -39,6 +39,7 @@ FAULTY_ROUND_CELLS = 200  # A crashed loop leaves its locks idle for the rest of
 # A job then grows to at most this many times its length, or to this length if that is more.
 REDUNDANCY = 3.0
 MIN_REDUNDANT_CELLS = 60
+UNLIMITED_CELLS = 1 << 30
 
 
 class Blocks(NamedTuple):
@@ -74,6 +75,7 @@ class Jobs(NamedTuple):
     leaders: IntArray
     slot_counts: IntArray  # Of its pass, with the shams; else 0.
     length_ratios: FloatArray  # Of the trains that its pass replaces, to that pass; else 1.
+    max_delays: IntArray  # After its earliest start; see `washout_filling`.
 
 
 def compute_settling_cells(demand: RoundDemand, requests: Requests) -> IntArray:
@@ -330,5 +332,6 @@ def shape_jobs(
         np.arange(len(starts)),
         np.zeros(len(starts), np.int64),
         np.ones(len(starts)),
+        np.full(len(starts), UNLIMITED_CELLS),
     )
     return jobs, block_jobs[request_blocks]

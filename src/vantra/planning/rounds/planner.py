@@ -29,6 +29,7 @@ from vantra.planning.rounds.request import LoopConstraint, RoundRequest
 from vantra.planning.rounds.saturation import batch_held_trains, replace_sizing_trains
 from vantra.planning.rounds.schedule import NO_HOLD, UNSCHEDULED
 from vantra.planning.rounds.search import search_schedule
+from vantra.planning.rounds.washout_filling import fill_washouts
 from vantra.protocol.rounds import Hold, RoundPlan
 
 __all__ = ["LoopConstraint", "RoundPlanner", "RoundRequest", "compile_planner", "shift_round"]
@@ -80,6 +81,7 @@ class RoundPlanner:
         jobs, request_jobs = shape_jobs(fleet, demand, requests, keys)
         del keys
         requests = exclude_widened_trains(requests, request_jobs, jobs)
+        requests, request_jobs = fill_washouts(fleet, demand, requests, request_jobs, jobs, rng)
         funds = request.false_alarm_funds
         requests, request_jobs = interleave_trains(fleet, demand, funds, requests, request_jobs, jobs)
         if (result := build_problem(fleet, demand, requests, request_jobs, jobs)) is None:

@@ -70,7 +70,7 @@ def _compute_start_ranges(
         waits = reduce_groups(np.maximum, job_indexes, waits, np.zeros_like(jobs.lengths))[job_indexes]
         shortest = (earliest_starts + job_afters)[job_indexes].min()
         horizon = max(horizon + int(waits.max() if is_sparse else np.median(waits)), shortest)
-    latest_starts = horizon - job_afters
+    latest_starts = np.minimum(horizon - job_afters, earliest_starts + jobs.max_delays)
     if len(jobs.senders) >= MIN_STAGGERED_JOB_COUNT:
         earliest_starts += np.minimum(
             jobs.senders % STAGGER_CELLS, (latest_starts - earliest_starts).clip(min=0)
