@@ -63,6 +63,14 @@ def test_both_finish_across_a_failover_and_an_investigation(settings):
         assert (sweep.id, sweep.progress.coupled_count, sweep.progress.undecided_count) == (2, 1, 0)
         later = await incident.wait_for_sweep(await start_diagnosis(incident), 30 * DAY)
         assert (later.id, (await load_limit(incident))[0]) == (4, 4)
+        sweeps = await incident.retry_request(lambda x: x.sweeps.list_sweeps())
+        assert [(x.id, x.is_side_diagnosis) for x in sweeps] == [
+            (4, False),
+            (3, True),
+            (2, False),
+            (1, False),
+        ]
+        assert sweeps[1] == diagnosis
 
     incident.run_test(run_scenario)
     incident.check_caps_and_rests()

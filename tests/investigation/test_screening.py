@@ -151,6 +151,38 @@ def test_receivers_take_turns_within_the_budget(monkeypatch):
     assert screened_ids == [["batch-0", "batch-1"], ["batch-2", RECEIVER]]
 
 
+def test_causes_beyond_the_budget_for_tests_lose_their_clearances_and_are_tested_after_the_next_sweep(
+    monkeypatch,
+):
+    monkeypatch.setattr(screening, "MIN_BUDGET_SECONDS", 2 * 3600.0)
+    receivers = [f"a-{index}" for index in range(2)]
+    loops = [build_loop(f"{x}{suffix}", x) for x in receivers for suffix in ("", "-sender")]
+    loops += [build_loop(f"z-{x}-{index}", x) for x in receivers for index in range(8)]
+    fleet = ScreenedFleet([*loops, *build_loops(1)], None, dict.fromkeys(receivers, 0.7))
+    read_channels = fleet.plant.read_channels
+
+    def read_harmed_channels(loop_id, now):
+        readings = read_channels(loop_id, now)
+        if loop_id in receivers:
+            load = sum(fleet.plant.read_parameters(x, now)["u"] for x in (loop_id, f"{loop_id}-sender"))
+            readings["latency"] += 100 * max(load - 1.05, 0)
+        return readings
+
+    async def run_scenario():
+        counts = []
+        for _ in range(2):
+            await fleet.run_sweep()
+            await fleet.finish_screening()
+            counts.append([(len(x.findings), len(x.suspects)) for x in fleet.findings])
+            rows = await fleet.retry_request(lambda x: x.receivers.load_pair_codes(receivers))
+            codes = [row[f"{x}-sender"] for x, row in zip(receivers, rows, strict=True)]
+            assert list(map(decode_pair_code, codes)) == [WITHDRAWN] * 2
+        return counts
+
+    fleet.plant.read_channels = read_harmed_channels
+    assert fleet.run_test(run_scenario) == [[(1, 0), (0, 1)], [(1, 0), (1, 0)]]
+
+
 @pytest.mark.parametrize("work", ["retest", "investigation"])
 def test_operators_work_ends_a_screens_hold_at_once(work):
     fleet = ScreenedFleet(build_loops(2), None)

@@ -119,7 +119,7 @@ _CSV_CONVERTERS: dict[object, Callable[[Any], Iterable[object]]] = {
         _quote_json_lists,
     ),
 }
-ROW_ENCODERS: dict[str, Callable[[Sequence[VerdictFields]], bytes]] = {
+ROW_ENCODERS: dict[str, Callable[[Sequence[msgspec.Struct]], bytes]] = {
     "csv": CsvEncoder(VerdictRow).encode_rows,
     "jsonl": _encoder.encode_lines,
 }

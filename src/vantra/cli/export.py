@@ -35,6 +35,9 @@ async def export_map(
         bool, typer.Option("--coupled-only", help="Export the ranked couplings, with units and owners.")
     ] = False,
     sweep: SweepOption = None,
+    findings: Annotated[
+        bool, typer.Option("--findings", help="Export what investigations and screenings have reported.")
+    ] = False,
 ) -> None:
     """Export a snapshot of the map as CSV, JSON Lines or GraphML, to a file or stdout."""
     suffix = output.suffix.lower() if output else ""
@@ -46,9 +49,9 @@ async def export_map(
     export_format = export_format or ExportFormat.JSONL
     if session.is_json and export_format is not ExportFormat.JSONL:
         raise CommandError(f"--json selects JSON Lines, which conflicts with the format {export_format}")
-    entries = [] if sweep else await session.client.get("/v1/findings")
+    entries = [] if sweep or findings else await session.client.get("/v1/findings")
     chunks = session.client.stream_body(
-        "/v1/export", format=export_format, coupled_only=coupled_only, sweep=sweep
+        "/v1/export", format=export_format, coupled_only=coupled_only, sweep=sweep, findings=findings or None
     )
     with _open_output(output) as file:
         async for chunk in chunks:
@@ -57,7 +60,7 @@ async def export_map(
     if entries:
         print(
             f"The export lacks what was found for {len(entries)} receivers beyond their verdicts, such as "
-            "joint harms and unusual noise. `vantra findings --json` has that.",
+            "joint harms and unusual noise. `vantra export --findings` exports that.",
             file=sys.stderr,
         )
 

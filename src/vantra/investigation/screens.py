@@ -14,7 +14,14 @@ from vantra.fleet.topology import Topology
 from vantra.investigation import search
 from vantra.investigation.cases import Case
 from vantra.investigation.ranking import Ranking, Suspect
-from vantra.protocol.investigations import ChannelSummary, ExcessNoise, Finding, Outcome
+from vantra.protocol.investigations import (
+    CandidateStatus,
+    ChannelSummary,
+    ExcessNoise,
+    Finding,
+    Investigation,
+    Outcome,
+)
 from vantra.protocol.sweeps import DailyInterval
 from vantra.protocol.verdicts import ChannelNoise, ReceiverState
 
@@ -147,6 +154,12 @@ def select_outcome(baseline: Baseline, state: search.SearchState, ranking: Ranki
     channels = ranking.channels
     is_unexplained = list_excess_noise(baseline, channels) or list_spiking_channels(baseline, channels)
     return Outcome.UNEXPLAINED if is_unexplained else Outcome.INCOMPLETE
+
+
+def list_untested_senders(investigation: Investigation) -> set[str]:
+    """Return the suspects that several screens have shown, and whose test could not run."""
+    is_unconfirmed = investigation.outcome is Outcome.UNCONFIRMED
+    return {x.sender for x in investigation.ranking if is_unconfirmed and x.status is CandidateStatus.SUSPECT}
 
 
 def list_contradicted_senders(

@@ -73,8 +73,8 @@ _TEXTS = {
         "its min_effect_absolute to the smallest change that matters.",
     ),
     "unexplained_interference": (
-        "Its pushes showed nothing, but a finding contradicts that: the harm needs a second sender or the "
-        "receiver's operating point, or an undeclared loop has hidden it in noise.",
+        "Its pushes showed nothing, but the screening contradicts that: the harm needs a second sender or "
+        "the receiver's operating point, or an undeclared loop has hidden it in noise.",
         "Read the receiver's findings. If one names an undeclared loop, declare its resource and retest.",
     ),
 }

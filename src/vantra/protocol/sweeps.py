@@ -251,6 +251,7 @@ class Sweep(msgspec.Struct, frozen=True):
     measurement_hours: tuple[DailyInterval, ...] = ()  # If any, it holds loops only in these.
     # Once finished. "unfinished" is a completed sweep with `progress.overdue_count`. None in older records.
     outcome: Literal["completed", "unfinished", "cancelled"] | None = None
+    is_side_diagnosis: bool = False  # A diagnosis that started during another sweep. It archives no map.
 
     @property
     def is_for_incident(self) -> bool:

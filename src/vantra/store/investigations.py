@@ -47,6 +47,7 @@ class InvestigationRecord(msgspec.Struct, frozen=True):
     waiting_since: float | None = None  # From then on, the loops' limits have allowed no round.
     baseline: Baseline | None = None  # Of an automatic investigation.
     observes_outside_loops: bool = False  # Its screens record the trials of loops on other resources.
+    has_tests: bool = False  # Set once it is finished, if it has tested a suspect.
 
 
 _RECORD_CODEC = Codec(InvestigationRecord)

@@ -1,5 +1,7 @@
 """The screening of receivers that follows a full sweep."""
 
+import math
+
 import msgspec
 
 from vantra.protocol.sweeps import DailyInterval, Sweep
@@ -21,6 +23,8 @@ class ScreeningState(msgspec.Struct, frozen=True):
     urgent_ids: frozenset[str] = frozenset()  # Those among them that are out of turn.
     running_ids: tuple[int, ...] = ()  # Of the investigations whose results have yet to be applied.
     remaining_seconds: float = 0.0  # Of the budget for held time.
+    # Of the second budget, for the investigations that test a suspect. Infinite in older records.
+    remaining_test_seconds: float = math.inf
     held_seconds: float = 0.0  # Of all finished investigations since the last sweep.
     screened_count: int = 0
     is_long: bool = False  # As in `Baseline`, like the next.

@@ -12,6 +12,8 @@ from aiohttp import HttpVersion11, web
 from vantra.api.errors import ApiError
 from vantra.api.export_formats import ROW_ENCODERS, CsvEncoder, encode_csv, encode_graphml, encode_json_lines
 from vantra.api.export_process import POOL_SIZE, EncoderPool
+from vantra.api.finding_rows import FindingRow, iterate_finding_rows
+from vantra.api.routes.investigations import FindingsQuery, load_findings
 from vantra.api.routing import READERS, RequestContext, RouteTable
 from vantra.api.schemas import Input, SweepId
 from vantra.coordinator.maps.export import MapExporter, map_in_order
@@ -41,6 +43,7 @@ class ExportQuery(Input, frozen=True):
     format: Literal["csv", "jsonl", "graphml"] = "jsonl"
     sweep: SweepId | None = None
     coupled_only: bool = False
+    findings: bool = False
 
 
 @routes.register_route(
@@ -55,10 +58,15 @@ async def export_map(context: RequestContext, query: ExportQuery) -> web.StreamR
     """Stream all verdicts, or only the couplings, as CSV, JSON Lines or GraphML.
 
     With `coupled_only`, `sweep` or GraphML, the rows are the ranked couplings of `/v1/couplings`.
+    With `findings`, they are the reports of `/v1/findings` instead.
     A failed stream lacks the final HTTP chunk and ends inside a record.
     """
     if context.request.version < HttpVersion11:
         raise ApiError(400, "invalid_request", "an export needs HTTP/1.1, which reveals a truncated response")
+    if query.findings:
+        return await _send_export(
+            context.request, query, await _prefetch_item(_encode_findings(context, query))
+        )
     maps = context.coordinator.maps
     if query.format != "graphml" and not (query.coupled_only or query.sweep):
         records = encode_live_map(
@@ -72,6 +80,15 @@ async def export_map(context: RequestContext, query: ExportQuery) -> web.StreamR
         chunks = encode_csv(couplings, VerdictView) if query.format == "csv" else encode_json_lines(couplings)
         return await _send_export(context.request, query, chunks)
     return await _send_export(context.request, query, encode_graphml([] if query.sweep else loops, couplings))
+
+
+async def _encode_findings(context: RequestContext, query: ExportQuery) -> AsyncIterator[bytes]:
+    if query.format == "graphml" or query.sweep or query.coupled_only:
+        detail = "findings are exported only as csv or jsonl, and without sweep and coupled_only"
+        raise ApiError(400, "invalid_request", detail)
+    rows = [row for x in await load_findings(context, FindingsQuery()) for row in iterate_finding_rows(x)]
+    encoder = CsvEncoder(FindingRow)
+    yield encoder.header + encoder.encode_rows(rows) if query.format == "csv" else ROW_ENCODERS["jsonl"](rows)
 
 
 async def encode_live_map(
@@ -116,10 +133,11 @@ async def encode_live_map(
 async def _send_export(
     request: web.Request, query: ExportQuery, chunks: AsyncIterator[bytes]
 ) -> web.StreamResponse:
+    name = "findings" if query.findings else "map"
     response = web.StreamResponse(
         headers={
             "Content-Type": f"{MEDIA_TYPES[query.format]}; charset=utf-8",
-            "Content-Disposition": f'attachment; filename="vantra-map.{query.format}"',
+            "Content-Disposition": f'attachment; filename="vantra-{name}.{query.format}"',
         }
     )
     await response.prepare(request)

@@ -66,6 +66,11 @@ async def get_screening(context: RequestContext) -> Screening:
 @routes.register_route("GET", "/v1/findings", READERS_AND_LOOPS, serves_owners=True, requires_time=False)
 async def list_findings(context: RequestContext, query: FindingsQuery) -> list[ReceiverFindings]:
     """List, by receiver, the harms that investigations have confirmed, and what they could not explain."""
+    return await load_findings(context, query)
+
+
+async def load_findings(context: RequestContext, query: FindingsQuery) -> list[ReceiverFindings]:
+    """Return the entries that match `query`, redacted for the request's credential."""
     result, redactor = [], context.redactor
     if query.resource:
         redactor.require_resource(query.resource)

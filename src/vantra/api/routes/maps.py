@@ -201,7 +201,11 @@ async def get_pair_history(context: RequestContext, query: HistoryQuery) -> List
     predecessors = (await context.coordinator.fleets.load_current()).record.predecessors
     senders, receivers = ((x, *predecessors.get(x, ())) for x in (query.sender, query.receiver))
     for sweep in await context.coordinator.sweeps.list_sweeps():
-        if sweep.finished_at is None or (query.cursor and sweep.id >= query.cursor):
+        if (
+            sweep.finished_at is None
+            or sweep.is_side_diagnosis
+            or (query.cursor and sweep.id >= query.cursor)
+        ):
             continue
         if len(entries) == query.limit or (entries and time.monotonic() > deadline):
             return ListPage(entries, None, str(entries[-1].sweep_id))

@@ -311,7 +311,10 @@ class InvestigationRunner:
         writes: list[Put | Delete] = [*list_closing_deletes(self._id)]
         if self._has_result(investigation):
             writes.append(await self._build_findings_write(investigation))
-        await self._save_record(InvestigationRecord(investigation, baseline=record.baseline), writes)
+        has_tests = bool(record.state.attempts)
+        await self._save_record(
+            InvestigationRecord(investigation, baseline=record.baseline, has_tests=has_tests), writes
+        )
         logger.info("Investigation %d is %s: %s", self._id, investigation.state, detail)
 
     async def _build_findings_write(self, investigation: Investigation) -> Put | Delete:

@@ -4,6 +4,7 @@ from collections.abc import Collection, Sequence
 
 from msgspec.structs import replace
 
+from vantra.coordinator.fleet_registry import FleetVersion
 from vantra.coordinator.investigations.runner import InvestigationRunner
 from vantra.fleet.topology import Topology
 from vantra.investigation import report, screens, search
@@ -11,6 +12,12 @@ from vantra.investigation.cases import Case, build_case
 from vantra.investigation.ranking import Ranking, rank_neighbors
 from vantra.investigation.recordings import Recording
 from vantra.protocol.investigations import Investigation, Outcome, ReceiverFindings
+from vantra.store.screening import load_screening
+
+_BUDGET_REASON = (
+    "The screening's budget for tests is spent, so the suspect is tested after the next sweep, "
+    "or by `vantra investigate`."
+)
 
 
 class ScreenRunner(InvestigationRunner):
@@ -46,6 +53,21 @@ class ScreenRunner(InvestigationRunner):
         ):
             await self._save_record(replace(self._record, observes_outside_loops=True))
         return ranking
+
+    async def _start_round(self, fleet: FleetVersion, case: Case, ranking: Ranking) -> str | None:
+        """Only the oldest investigation starts tests, so at most one exceeds the budget for them."""
+        step = self._select_step(case, ranking, case.senders)
+        if isinstance(step, search.Tests) and not self._record.state.attempts:
+            screening, _ = await load_screening(self._cluster.store)
+            if screening.remaining_test_seconds <= 0:
+                await self._conclude_search(case, ranking, _BUDGET_REASON)
+                return None
+            oldest_id = min(screening.running_ids, default=self._id)
+            if oldest_id < self._id:
+                return (
+                    f"Waiting for investigation {oldest_id}, which has the first use of the budget for tests."
+                )
+        return await super()._start_round(fleet, case, ranking)
 
     def _select_step(
         self, case: Case, ranking: Ranking, holdable_ids: Collection[str]

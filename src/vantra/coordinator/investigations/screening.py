@@ -2,6 +2,7 @@
 
 It reports the channels that were far noisier than usual, and then starts automatic investigations within a
 budget of held time: of those receivers and of earlier findings first, and of the others in turn.
+Those that test a suspect are charged to a second budget of the same size.
 """
 
 import asyncio
@@ -47,7 +48,6 @@ from vantra.store.sweeps import SweepControl, require_commit
 
 BUDGET_FRACTION = 0.015  # Of the sweep's held time.
 MIN_BUDGET_SECONDS = 5 * 3600.0  # It screens every loop of a fleet of up to about 20.
-FINDING_CHARGE_FRACTION = 0.1  # Of the held time of an investigation that has found a cause.
 MAX_QUEUE_LENGTH = 2000
 MAX_RUNNING_COUNT = 8
 POLL_TRIALS = 4
@@ -123,6 +123,7 @@ class ScreeningScheduler:
             urgent_ids=frozenset(urgent_ids).intersection(queue),
             next_receiver=next(iter(later_ids), self._state.next_receiver),
             remaining_seconds=seconds,
+            remaining_test_seconds=seconds,
             held_seconds=0.0,
             screened_count=0,
             sweep_id=sweep.id,
@@ -213,7 +214,7 @@ class ScreeningScheduler:
         await self._save_state(_drop_queue(state) if is_ended else state, deletes)
 
     async def _apply_result(self, investigation_id: int, record: InvestigationRecord | None) -> None:
-        """Withdraw the clearances that a finding contradicts. A screen without a result leaves no record."""
+        """Withdraw the clearances that its result contradicts. A screen without a result leaves no record."""
         state = replace(
             self._state, running_ids=tuple(x for x in self._state.running_ids if x != investigation_id)
         )
@@ -225,18 +226,21 @@ class ScreeningScheduler:
         state = replace(
             state, held_seconds=state.held_seconds + seconds, screened_count=state.screened_count + 1
         )
-        if findings := investigation.findings:
+        findings, untested_ids = investigation.findings, screens.list_untested_senders(investigation)
+        if findings or untested_ids:
 
             def withdraw(topology: Topology, _: str, old: ReceiverState | None) -> ReceiverState | None:
                 case = build_case(topology, investigation.request)
                 senders = screens.list_contradicted_senders(case, baseline, findings, investigation.channels)
-                return old and withdraw_clearances(old, senders, investigation.started_at)
+                return old and withdraw_clearances(old, senders | untested_ids, investigation.started_at)
 
             await self._save_state(self._state, [marker := Put(WITHDRAWAL_KEY, b"")])
             await self._receivers.update_receivers([investigation.request.loop], withdraw)
             await self._save_state(self._state, [marker])
-            seconds *= FINDING_CHARGE_FRACTION
-        state = replace(state, remaining_seconds=state.remaining_seconds - seconds)
+        if record.has_tests:
+            state = replace(state, remaining_test_seconds=state.remaining_test_seconds - seconds)
+        else:
+            state = replace(state, remaining_seconds=state.remaining_seconds - seconds)
         is_empty = not findings and investigation.outcome in (None, Outcome.INCOMPLETE)
         await self._save_state(state, list_record_deletes(investigation_id) * is_empty)
 

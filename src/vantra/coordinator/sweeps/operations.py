@@ -40,7 +40,7 @@ from vantra.protocol.views import HeldLoop
 from vantra.store.history import HistoryRepository
 from vantra.store.interface import Compare, Delete, Put, Store, StoreError, StoreFullError
 from vantra.store.mirror import RETRY_SECONDS, follow_prefix
-from vantra.store.side_diagnoses import list_state_writes, load_side_diagnosis
+from vantra.store.side_diagnoses import list_side_diagnoses, list_state_writes, load_side_diagnosis
 from vantra.store.sweeps import (
     CONTROL_CODEC,
     CONTROL_KEY,
@@ -263,9 +263,10 @@ class SweepService:
             fleet = await self._fleets.load_current()
             started = build_started_control(control, fleet, self._clock.get_time(), actor)
             assert started.sweep
-            sweep = replace(started.sweep, kind="retest", diagnosis=request)
+            is_side = control.active_sweep is not None
+            sweep = replace(started.sweep, kind="retest", diagnosis=request, is_side_diagnosis=is_side)
             writes: list[Put | Delete] = [self._build_audit_put(actor, "start_diagnosis", sweep, request)]
-            if control.active_sweep:
+            if is_side:
                 control = replace(control, side_diagnosis_id=sweep.id, last_side_diagnosis_id=sweep.id)
                 writes += list_state_writes(sweep)
             else:
@@ -387,6 +388,7 @@ class SweepService:
         control = await self._load_current_control()
         sweeps = {x.id: x for x in (control.active_sweep, control.replaced_sweep) if x}
         sweeps |= {record.sweep.id: record.sweep for record in await self._history.list_records()}
+        sweeps |= {x.id: x for x in await list_side_diagnoses(self._store)}
         return [sweeps[sweep_id] for sweep_id in sorted(sweeps, reverse=True)]
 
     async def wait_until_finished(self, sweep_id: int) -> Sweep:

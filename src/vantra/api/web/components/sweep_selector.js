@@ -6,9 +6,10 @@ import { formatTime } from "../format.js";
 import { parseRoute, updateParameters } from "../routes.js";
 import { createLink, createNotice, createSelectField } from "./elements.js";
 
-/** Return the sweeps, newest first. */
+/** Return the sweeps that have a map, newest first. */
 export async function loadSweeps() {
-  return (await getJson("sweeps")).sort((first, second) => second.id - first.id);
+  const sweeps = (await getJson("sweeps")).filter((sweep) => !sweep.is_side_diagnosis);
+  return sweeps.sort((first, second) => second.id - first.id);
 }
 
 export const hasArchivedMap = (sweep) => sweep.finished_at !== null;
