@@ -21,6 +21,7 @@ from vantra.simulation.faults.runner import run_schedule
 from vantra.simulation.faults.schedule import (
     FaultSchedule,
     add_data_groups,
+    add_investigations,
     generate_change_schedule,
     generate_partitioned_schedule,
     generate_readback_schedule,
@@ -33,10 +34,15 @@ POOLED_COUNTS = ("false_detections", "uncoupled_pairs", "misses", "relevant_pair
 
 
 def run_seed(
-    generate: Callable[[int], FaultSchedule], is_scripted: bool, has_groups: bool, seed: int
+    generate: Callable[[int], FaultSchedule],
+    is_scripted: bool,
+    has_groups: bool,
+    has_investigations: bool,
+    seed: int,
 ) -> tuple[list[Violation], Counter[str]]:
     try:
         schedule = add_data_groups(generate(seed)) if has_groups else generate(seed)
+        schedule = add_investigations(schedule) if has_investigations else schedule
         result = run_schedule(schedule, uses_scripted_detector=is_scripted)
     except Exception:
         return [Violation("exception", traceback.format_exc())], Counter()
@@ -48,6 +54,7 @@ def run_seed(
     counts.update({f"voids.{reason}": count for reason, count in result.sweep.progress.voids.items()})
     counts.update(leases=len(result.history.grants), map_reads=len(result.history.map_reads))
     counts.update(concurrent_rounds=result.history.round_overlaps.concurrent_count)
+    counts.update(preempted_rounds=len(result.history.round_overlaps.preempted_keys))
     counts.update(owner_failovers=result.history.round_overlaps.owners.failover_count)
     return result.violations, counts
 
@@ -63,6 +70,7 @@ def main() -> int:
     variants.add_argument("--changes", action="store_true", help="Add fleet changes.")
     variants.add_argument("--partitions", action="store_true", help="Use tiny partitions, with failovers.")
     parser.add_argument("--groups", action="store_true", help="Add data groups and their outages.")
+    parser.add_argument("--investigations", action="store_true", help="Add investigations to the sweep.")
     parser.add_argument("--scripted-detector", action="store_true", help="Faster, and has no error rates.")
     arguments = parser.parse_args()
     generate = generate_readback_schedule if arguments.readback else generate_schedule
@@ -74,12 +82,9 @@ def main() -> int:
     compile_planner()
     started_at, totals = time.monotonic(), Counter(schedules=arguments.count, failed_schedules=0)
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)
+    run = partial(run_seed, generate, arguments.scripted_detector, arguments.groups, arguments.investigations)
     with ProcessPoolExecutor(arguments.processes) as pool:
-        for seed, (violations, counts) in zip(
-            seeds,
-            pool.map(partial(run_seed, generate, arguments.scripted_detector, arguments.groups), seeds),
-            strict=True,
-        ):
+        for seed, (violations, counts) in zip(seeds, pool.map(run, seeds), strict=True):
             totals.update(counts, failed_schedules=bool(violations))
             for check, detail in {v.check: v.detail for v in reversed(violations)}.items():
                 totals[f"violations.{check}"] += 1

@@ -34,6 +34,7 @@ class ActiveRound:
         self._content = content
         self.cancelled_at: float | None = None
         self.cancelled_experiments: dict[str, float] = {}  # As in `RoundHeader`.
+        self.preempted_loops: dict[str, float] = {}  # As in `RoundHeader`.
         self.held_quota: int | None = None  # As in `RoundHeader`.
         self.is_futile = False
         self.is_finished = False
@@ -140,6 +141,7 @@ class RoundFeed(Observable[[ActiveRound]]):
                 active_round = self.rounds[round_id] = await self._build_round(fleet, entry)
             active_round.cancelled_at, active_round.is_futile = header.cancelled_at, header.is_futile
             active_round.cancelled_experiments = header.cancelled_experiments
+            active_round.preempted_loops = header.preempted_loops
             active_round.held_quota = header.held_quota
             if not active_round.is_cancelled and active_round.open_guard.revision != change.revision:
                 self._notify_listeners(active_round)  # A revocation does not wait for the read.

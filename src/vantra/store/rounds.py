@@ -31,9 +31,10 @@ class RoundHeader(msgspec.Struct, frozen=True):
     fleet_version: int
     cancelled_at: float | None = None
     is_futile: bool = False  # It was cancelled because too many loops had left their holds.
-    # By experiment id, the time at which a fleet change cancelled it. The rest of the round goes on.
+    # By experiment id, when a fleet change or a preemption cancelled it. The rest of the round goes on.
     cancelled_experiments: dict[str, float] = {}
     held_quota: int | None = None  # How many loops it may hold at once. None for all that the fleet allows.
+    preempted_loops: dict[str, float] = {}  # By loop id, when work with priority took it out of the round.
 
 
 class RoundCounter(NamedTuple):
@@ -177,13 +178,23 @@ class RoundRepository:
         )
 
     async def cancel_experiments(
-        self, round_id: int, experiment_ids: Collection[str], now: float, compares: Sequence[Compare] = ()
+        self,
+        round_id: int,
+        experiment_ids: Collection[str],
+        now: float,
+        compares: Sequence[Compare] = (),
+        preempted_ids: Collection[str] = (),
     ) -> int | None:
         """Also returns None if the round is already cancelled or finished."""
-        times = dict.fromkeys(experiment_ids, now)
-        return await self._update_header(
-            round_id, lambda x: replace(x, cancelled_experiments=times | x.cancelled_experiments), compares
-        )
+
+        def add_cancellations(header: RoundHeader) -> RoundHeader:
+            return replace(
+                header,
+                cancelled_experiments=dict.fromkeys(experiment_ids, now) | header.cancelled_experiments,
+                preempted_loops=dict.fromkeys(preempted_ids, now) | header.preempted_loops,
+            )
+
+        return await self._update_header(round_id, add_cancellations, compares)
 
     async def _update_header(
         self, round_id: int, transform: Callable[[RoundHeader], RoundHeader], compares: Sequence[Compare]

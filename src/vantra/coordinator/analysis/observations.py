@@ -31,6 +31,7 @@ from vantra.coordinator.tasks import retry_store_errors
 from vantra.coordinator.timing import CoordinatorTiming
 from vantra.experiment.round_index import RoundIndex
 from vantra.planning.costs.objective_means import encode_means
+from vantra.planning.sweeps.preemption import compute_release_time
 from vantra.protocol.alignment import AlignmentRecord
 from vantra.protocol.messages import HoldProgress, ObservationProcessed
 from vantra.protocol.records import Observation, TrialLog, VoidReason
@@ -47,6 +48,14 @@ REPORT_INTERVAL_SECONDS = 0.25
 
 def _discard_readings(observation: Observation, reason: VoidReason) -> PackedObservation:
     return pack_observation(Observation(observation.loop, observation.round_id, 0.0, 0.0, [], [], {}, reason))
+
+
+def _has_outlasted_preemption(active_round: ActiveRound, observation: Observation) -> bool:
+    """Return whether the hold may overlap the pushes of the work with priority, which no analysis knows."""
+    preempted_at = active_round.preempted_loops.get(observation.loop)
+    return preempted_at is not None and observation.end > compute_release_time(
+        active_round.index, observation.loop, preempted_at
+    )
 
 
 def _has_changed_pair(planned: FleetVersion, current: FleetVersion, receiver: str) -> bool:
@@ -154,6 +163,8 @@ class ObservationRouter:
         since = await self._read_sole_writer_time(loop_id, incarnation)
         if held_seconds and header.start < since:
             header, _ = packed = _discard_readings(header, VoidReason.AGENT_RESTARTED)
+        if _has_outlasted_preemption(active_round, header):
+            header, _ = packed = _discard_readings(header, VoidReason.CANCELLED)
         if since > (planned_start := active_round.index.holds[loop_id].start):
             held_seconds = max(held_seconds, header.end - planned_start)  # Another process may have held.
         means = encode_means(active_round.fleet.topology.loops[loop_id], header.objective_means)

@@ -1,12 +1,11 @@
 """Runs the rounds of work that goes ahead of the sweep, on the leader.
 
-The work claims its resources, so that the sweep plans nothing more there, and cancels the sweep's rounds that
-overlap its own. Its rounds are saved, reserved and entered in the ledger like any other.
+The work claims its resources, so that the sweep plans nothing more there, and preempts the part of the
+sweep's rounds that overlaps its own. Its rounds are saved, reserved and entered in the ledger like any other.
 An automatic investigation cancels no round, and uses neither the incident reserve nor all hours of the day.
 """
 
 import asyncio
-import copy
 import math
 from collections.abc import Sequence
 
@@ -25,7 +24,13 @@ from vantra.experiment.demand import compute_held_limit
 from vantra.fleet.topology import Topology
 from vantra.planning.rounds.request import RoundRequest
 from vantra.planning.sweep_calendar import SweepCalendar
-from vantra.planning.sweeps.ledger import RoundUsage, SweepLedger
+from vantra.planning.sweeps.ledger import LoopUsage, RoundUsage, SweepLedger
+from vantra.planning.sweeps.preemption import (
+    compute_release_time,
+    estimate_preempted_usage,
+    has_useful_remainder,
+    select_preemption,
+)
 from vantra.planning.sweeps.reservations import Reservation, build_reservation
 from vantra.planning.sweeps.rules import FleetStatus, RoundConstraints, SweepRules
 from vantra.protocol.rounds import DIAGNOSIS_PRIORITY_OFFSET, RoundPlan, is_automatic
@@ -60,6 +65,7 @@ class PriorityRounds:
         self.measurement_hours: Sequence[DailyInterval] = ()  # If automatic, they replace the policy's.
         self._planned_after_id = 0
         self._reservations: dict[int, Reservation] = {}  # Of the other rounds, by id.
+        self._preempted_round_ids: set[int] = set()  # They have released all that the last check needed.
 
     async def load_claim(self) -> tuple[PriorityClaim, Compare] | None:
         """Return None once the work is cancelled."""
@@ -93,7 +99,7 @@ class PriorityRounds:
         await sleep_for(clock, max(POLL_TRIALS * settings.trial_seconds, MIN_POLL_SECONDS * clock.speed))
 
     async def preempt_rounds(self, topology: Topology, claim: PriorityClaim) -> bool:
-        """Cancel the sweep's rounds on the claimed resources. Return whether no other round is left there."""
+        """End the sweep's holds on the claimed resources. Return whether no other round is left there."""
         locks = frozenset(topology.list_resource_locks(claim.resources))
         return await self._preempt_conflicts(topology, Reservation(locks))
 
@@ -103,11 +109,12 @@ class PriorityRounds:
         """Return what the loops of `topology`, which is a part of `fleet`, may do in the next round."""
         cluster, clock = self._cluster, self._cluster.service_clock
         await self._rounds.amplitudes.wait_until_loaded()
+        preempted_rounds = [x for x in cluster.rounds.rounds.values() if x.preempted_loops]
         self._planned_after_id = await self._rounds.synchronize_rounds()
         policy, now = await cluster.sweeps.get_policy(), clock.get_time()
         status = self._read_status(topology, policy)
         constraints = await cluster.run_blocking(
-            self._build_rules(policy).compute_constraints, topology, status, now
+            self._build_rules(policy, preempted_rounds).compute_constraints, topology, status, now
         )
         alarmed = frozenset[str]().union(*status.alarms.values(), status.quarantined_resources)
         loops = {
@@ -140,7 +147,7 @@ class PriorityRounds:
         return request, constraints
 
     async def make_room(self, fleet: FleetVersion, plan: RoundPlan, claim: PriorityClaim) -> bool:
-        """Cancel the sweep's rounds that conflict with `plan`. Return whether it can be saved now."""
+        """End the sweep's holds that conflict with `plan`. Return whether it can be saved now."""
         topology = fleet.topology
         if is_free := await self._preempt_conflicts(
             topology, build_reservation(topology, plan, _count_quota(topology, plan))
@@ -156,7 +163,13 @@ class PriorityRounds:
         claim, guard = require_commit(await self.load_claim())
         owner_id, quota = f"priority-{self._work_id}", _count_quota(fleet.topology, plan)
         await self._rounds.save_round(
-            [self._fence, guard, *compares], plan, fleet, owner_id, quota, self._planned_after_id
+            [self._fence, guard, *compares],
+            plan,
+            fleet,
+            owner_id,
+            quota,
+            self._planned_after_id,
+            preempted_round_ids=self._preempted_round_ids,
         )
         await self.save_claim(replace(claim, is_fleet_wide=False))
 
@@ -199,9 +212,13 @@ class PriorityRounds:
             )
         await asyncio.Event().wait()
 
-    def _build_rules(self, policy: SweepPolicy) -> SweepRules:
+    def _build_rules(self, policy: SweepPolicy, preempted_rounds: Sequence[ActiveRound] = ()) -> SweepRules:
         """The sweep's backoffs do not apply, but all held time does."""
-        ledger = copy.copy(self._rounds.ledger)
+        usages: dict[str, LoopUsage] = {}
+        for active_round in preempted_rounds:
+            if active_round.index.plan.id not in self._rounds.ledger.round_ids:
+                usages |= estimate_preempted_usage(active_round.index, active_round.preempted_loops)
+        ledger = self._rounds.ledger.copy_with_holds(usages)
         ledger.accounts = self._own_ledger.accounts
         rules = SweepRules(policy, ledger)
         return rules if self._is_automatic else rules.release_reserve()
@@ -253,20 +270,46 @@ class PriorityRounds:
         excess_count = sum(x.held_quota or 0 for x in (needed, *(y for _, y in others))) - compute_held_limit(
             topology
         )
-        conflicts = []
+        conflicts, self._preempted_round_ids = [], set()
         # Those that end anyway come first, so that no other is cancelled for their quota.
         for active_round, other in sorted(
             others, key=lambda x: needed.locks.isdisjoint(x[1].locks) and not x[0].is_cancelled
         ):
             goes_first = self._goes_first(active_round)
-            if not needed.locks.isdisjoint(other.locks) or (
+            if needed.locks.isdisjoint(other.locks) and not (
                 needed.held_quota and excess_count > 0 and not goes_first
             ):
+                continue
+            release_time = math.inf if goes_first else await self._preempt_round(active_round, needed.locks)
+            if release_time <= self._cluster.service_clock.get_time():
+                self._preempted_round_ids.add(active_round.index.plan.id)
+            else:
                 conflicts.append(active_round)
                 excess_count -= other.held_quota or 0
-                if not goes_first:
-                    await self._rounds.cancel_round(active_round)
         return not (conflicts or (needed.held_quota and excess_count > 0))
+
+    async def _preempt_round(self, active_round: ActiveRound, locks: frozenset[str]) -> float:
+        """Cancel the round, or its part on `locks`. Return when that part is free, or else infinity."""
+        index, now = active_round.index, self._cluster.service_clock.get_time()
+        # A round's share of `max_held_fraction` cannot shrink, so only its end makes room.
+        if active_round.held_quota is not None or index.plan.priority_id or active_round.is_cancelled:
+            await self._rounds.cancel_round(active_round)
+            return math.inf
+        loop_ids, experiment_ids = await self._cluster.run_blocking(select_preemption, index, locks)
+        cancelled_ids = active_round.cancelled_experiments.keys() | experiment_ids
+        is_new = len(cancelled_ids) > len(active_round.cancelled_experiments)
+        if (is_new or not active_round.preempted_loops) and not has_useful_remainder(
+            index, cancelled_ids, now
+        ):
+            await self._rounds.cancel_round(active_round)
+        await self._rounds.cancel_experiments(active_round, experiment_ids, loop_ids)
+        if active_round.is_closed.is_set():
+            return math.inf
+        times = [(x, active_round.preempted_loops[x]) for x in loop_ids]
+        times += (
+            (index.experiments[x].sender, active_round.cancelled_experiments[x]) for x in experiment_ids
+        )
+        return max((compute_release_time(index, *x) for x in times), default=now)
 
     def _goes_first(self, active_round: ActiveRound) -> bool:
         """A running round of an operator's investigation is never cancelled for other work."""

@@ -279,7 +279,11 @@ class Connections:
         if active_round.is_closed.is_set():
             self._delivered_round_ids.discard(index.plan.id)
         elif index.plan.id in self._delivered_round_ids:
-            return  # An experiment was cancelled. Its lease is revoked or denied.
+            # An experiment was cancelled, and its lease is revoked or denied. Loops may have left with it.
+            for loop_id in active_round.preempted_loops:
+                for session in list(self._sessions_by_loop.get(loop_id, ())):
+                    session.update_round(index)
+            return
         else:
             self._delivered_round_ids.add(index.plan.id)
         self._services.tasks.start_task(self._deliver_round(index))

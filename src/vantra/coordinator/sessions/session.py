@@ -10,6 +10,7 @@ import math
 import zlib
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
+from functools import partial
 from weakref import WeakValueDictionary
 
 from msgspec.structs import astuple, replace
@@ -189,7 +190,7 @@ class Session:
             self._send(messages.CancelRound(round_id))
 
     def update_round(self, index: RoundIndex) -> None:
-        """Deliver a round that is new or has been cancelled."""
+        """Deliver a round that is new, or has been cancelled for this loop."""
         if self.welcome and not self.hello.is_watchdog:
             self._queue_round(index)
             if index.plan.id in self._round_messages:
@@ -446,7 +447,8 @@ class Session:
         services, round_id = self._services, index.plan.id
         if services.clock.get_time() >= index.plan.end:
             return None
-        if not services.plans.is_active(round_id):
+        is_active = partial(services.plans.is_active_for_loop, round_id, self.hello.loop)
+        if not is_active():
             if round_id in self._assigned_round_ids:
                 self._assigned_round_ids.remove(round_id)
                 self._round_messages[round_id] = messages.CancelRound(round_id)
@@ -459,9 +461,7 @@ class Session:
             self._round_messages[round_id] = assignment
             if has_guardrail(loop):
                 trial_seconds = loop.get_trial_seconds(index.topology.settings)
-                monitor = self._monitor.expect_reports(
-                    assignment.neighbor_pushes, trial_seconds, lambda: services.plans.is_active(round_id)
-                )
+                monitor = self._monitor.expect_reports(assignment.neighbor_pushes, trial_seconds, is_active)
                 self._monitor_tasks = {x: task for x, task in self._monitor_tasks.items() if not task.done()}
                 self._monitor_tasks[round_id] = services.tasks.start_task(monitor)
         return assignment

@@ -21,6 +21,7 @@ from vantra.planning.sweeps.reservations import (
     Claim,
     LockRequest,
     Owner,
+    Reservation,
     Reservations,
     build_reservation,
 )
@@ -116,8 +117,18 @@ class SharedReservations(Reservations):
                 self.add_reservation(index.plan.id, reservation)
 
     def release_reservation(self, owner: Owner) -> None:
+        """After a preemption, a lock can be in several reservations. It then passes to one that remains."""
+        released = self._reservations.get(owner, Reservation(frozenset()))
         super().release_reservation(owner)
+        for other_id, other in self._reservations.items():
+            if released.has_priority or other.has_priority:
+                self._owners.update(dict.fromkeys(released.locks & other.locks, other_id))
         self._notify_waiters()
+
+    def remove_preempted_locks(self, reservation: Reservation, round_ids: Collection[int]) -> Reservation:
+        """Return `reservation` without the locks that no owner has, apart from the rounds `round_ids`."""
+        others = (x.locks for owner, x in self._reservations.items() if owner not in round_ids)
+        return reservation._replace(locks=frozenset[str]().union(*(reservation.locks & x for x in others)))
 
     async def wait_for_release(self) -> None:
         await self._has_changed.wait()

@@ -439,10 +439,12 @@ class SweepService:
             HeldLoop(loop_id, outline.id, start, end)
             for loop_id, start, end in (() if active_round.is_cancelled else outline.iterate_holds(now))
             if not stopped or stopped.isdisjoint(topology.loops[loop_id].resources)
+            if loop_id not in active_round.preempted_loops
         ]
 
     def _count_held_loops(self, active_round: ActiveRound, now: float) -> int:
-        if active_round.is_cancelled or self._list_stopped_resources(active_round.fleet.topology):
+        has_cancellation = active_round.is_cancelled or active_round.preempted_loops
+        if has_cancellation or self._list_stopped_resources(active_round.fleet.topology):
             return len(self._list_current_holds(active_round, now))
         return active_round.outline.count_holds(now)
 

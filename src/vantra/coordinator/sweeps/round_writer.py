@@ -7,7 +7,7 @@ neither misses the other.
 
 import asyncio
 import math
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from functools import partial
 
 from vantra.coordinator.fleet_registry import FleetVersion
@@ -106,12 +106,14 @@ class RoundWriter:
         held_quota: int | None,
         planned_after_id: int | None = None,
         latest_end: float = -math.inf,
+        preempted_round_ids: Collection[int] = (),
     ) -> ActiveRound:
         """Save a plan for `fleet`, and replace the partition's claim with the round's reservation.
 
         Its experiments that later fleet changes forbid start as cancelled. `planned_after_id` is the result
         of `synchronize_rounds` before the plan read the ledger. A large round may be delayed until it ends at
-        `latest_end`, so that it does not start together with another. Raises `RoundConflictError`.
+        `latest_end`, so that it does not start together with another. A round with priority may overlap the
+        reservations of `preempted_round_ids`. Raises `RoundConflictError`.
         """
         reservation = await self._cluster.run_blocking(build_reservation, fleet.topology, plan, held_quota)
         counter: RoundCounter | None = None  # Of the last attempt.
@@ -122,7 +124,7 @@ class RoundWriter:
                 if counter and not await self._repository.increase_counter(counter, 0, compares):
                     require_commit(await self._cluster.store.commit(compares, []))
                 counter = await self._synchronize_rounds()
-                self._check_reservation(plan, fleet, partition_id, reservation)
+                self._check_reservation(plan, fleet, partition_id, reservation, preempted_round_ids)
                 if planned_after_id is not None:
                     await self._check_finished_rounds(plan, counter.list_later_ids(planned_after_id))
                 plan = await self._space_round(plan, fleet, latest_end)
@@ -217,8 +219,15 @@ class RoundWriter:
         return await self._cluster.run_blocking(shift_round, plan, math.floor(seconds))
 
     def _check_reservation(
-        self, plan: RoundPlan, fleet: FleetVersion, partition_id: str, reservation: Reservation
+        self,
+        plan: RoundPlan,
+        fleet: FleetVersion,
+        partition_id: str,
+        reservation: Reservation,
+        preempted_round_ids: Collection[int],
     ) -> None:
+        if preempted_round_ids:
+            reservation = self.reservations.remove_preempted_locks(reservation, preempted_round_ids)
         try:
             self.reservations.check_reservation(partition_id, fleet.topology, reservation)
         except ReservationConflictError as error:

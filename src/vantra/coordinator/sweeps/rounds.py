@@ -73,17 +73,20 @@ class SweepRounds(RoundWriter):
         experiment_ids = list_forbidden_experiments(index.topology, experiments, restrictions.loops)
         await self.cancel_experiments(active_round, experiment_ids)
 
-    async def cancel_experiments(self, active_round: ActiveRound, experiment_ids: Collection[str]) -> None:
-        cancelled = active_round.cancelled_experiments
-        if active_round.is_closed.is_set() or not (
-            new_ids := [x for x in experiment_ids if x not in cancelled]
-        ):
+    async def cancel_experiments(
+        self, active_round: ActiveRound, experiment_ids: Collection[str], preempted_ids: Collection[str] = ()
+    ) -> None:
+        """The loops with `preempted_ids` leave the round in the same write."""
+        cancelled, preempted = active_round.cancelled_experiments, active_round.preempted_loops
+        new_ids = [x for x in experiment_ids if x not in cancelled]
+        loop_ids = [x for x in preempted_ids if x not in preempted]
+        if active_round.is_closed.is_set() or not (new_ids or loop_ids):
             return
-        if len(cancelled) + len(new_ids) > MAX_CANCELLED_EXPERIMENT_COUNT:
+        if sum(map(len, (cancelled, new_ids, preempted, loop_ids))) > MAX_CANCELLED_EXPERIMENT_COUNT:
             await self.cancel_round(active_round)
             return
         round_id, now = active_round.index.plan.id, self._cluster.service_clock.get_time()
-        revision = await self._repository.cancel_experiments(round_id, new_ids, now, [self._fence])
+        revision = await self._repository.cancel_experiments(round_id, new_ids, now, [self._fence], loop_ids)
         await self._feed.wait_for_revision(require_commit(revision))
 
     async def cancel_round(self, active_round: ActiveRound, is_futile: bool = False) -> None:
@@ -107,6 +110,7 @@ class SweepRounds(RoundWriter):
             outcome.pulse_counts,
             active_round.is_futile,
             outcome.objective_means,
+            active_round.preempted_loops,
         )
         for loop_id, loop_usage in loops.items():
             if amplitude := loop_usage.violating_amplitude:

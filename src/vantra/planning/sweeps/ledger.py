@@ -1,5 +1,6 @@
 """What each loop has spent and how its rounds failed: a fold over the usage of finished rounds."""
 
+import copy
 import math
 from array import array
 from collections import Counter
@@ -72,12 +73,15 @@ def summarize_loop_usage(
     pulse_counts: Mapping[str, int],
     is_futile: bool = False,
     objective_means: Mapping[str, bytes] | None = None,
+    preempted_loops: Mapping[str, float] | None = None,
 ) -> dict[str, LoopUsage]:
     """A loop that did not report is charged its whole planned hold, because it may have held.
 
-    A cancellation excuses the loops' failures, unless they caused it by making the round futile.
+    A cancellation excuses the loops' failures, unless they caused it by making the round futile. For each of
+    `preempted_loops`, the round was cancelled at its time.
     """
-    excused_at = None if is_futile else cancelled_at
+    preempted_loops = preempted_loops or {}
+    is_excused = cancelled_at is not None and not is_futile
     completed_counts: Counter[str] = Counter()
     send_failures: dict[str, VoidReason] = {}
     amplitudes: dict[str, float] = {}
@@ -87,7 +91,7 @@ def summarize_loop_usage(
             completed_counts[sender] += 1
         elif reason is VoidReason.GUARDRAIL:
             amplitudes[sender] = min(experiment.amplitude, amplitudes.get(sender, 1.0))
-        elif reason not in _EXTERNAL_REASONS and excused_at is None:
+        elif reason not in _EXTERNAL_REASONS and not (is_excused or sender in preempted_loops):
             send_failures.setdefault(sender, reason)
     usages = {}
     for loop_id, hold in index.holds.items():
@@ -95,15 +99,16 @@ def summarize_loop_usage(
         if seconds is None:
             takeover = compute_takeover_seconds(index.topology.loops[loop_id], index.topology.settings)
             seconds = hold.end - hold.start + takeover
-            failure = VoidReason.NOT_STARTED if excused_at is None else VoidReason.CANCELLED
+            is_cancelled = is_excused or loop_id in preempted_loops
+            failure = VoidReason.CANCELLED if is_cancelled else VoidReason.NOT_STARTED
             if loop_id not in offline_loops:
-                if cancelled_at is None:
+                if (left_at := preempted_loops.get(loop_id, cancelled_at)) is None:
                     # If no loop has reported, the service may be at fault.
                     failure = VoidReason.MISSING_PHASE if held_seconds else failure
-                elif cancelled_at < hold.start - takeover:
+                elif left_at < hold.start - takeover:
                     seconds, failure = 0.0, VoidReason.CANCELLED
                 elif is_futile:
-                    end = min(end, cancelled_at)
+                    end = min(end, left_at)
         elif failure is not None or not seconds > 0:
             failure = failure or VoidReason.MISSING_PHASE
             takeover = compute_takeover_seconds(index.topology.loops[loop_id], index.topology.settings)
@@ -163,6 +168,12 @@ class SweepAccount(msgspec.Struct, gc=False):
             self.send_failures = self.send_failures.add_failure(usage, usage.send_failure)
 
 
+def _insert_hold(holds: "array[float]", usage: LoopUsage) -> None:
+    """Keep the latest end last. A preempted round can finish after the next round of the same loop."""
+    index = len(holds) - 3 * bool(holds and holds[-3] > usage.hold_end)
+    holds[index:index] = array("d", (usage.hold_end, usage.held_seconds, usage.pulse_count))
+
+
 class SweepLedger:
     """`accounts` and the totals are those of sweep `sweep_id`; the holds span all sweeps of the last week."""
 
@@ -181,7 +192,7 @@ class SweepLedger:
         self._waits: dict[str, array[float]] = {}  # Likewise, for each round's `wait_seconds`.
 
     def add_round(self, usage: RoundUsage) -> None:
-        """Count `usage` unless it is already counted. The rounds of one loop must come in order."""
+        """Count `usage` unless it is already counted. A sweep's rounds of one loop must come in order."""
         if usage.round_id in self.round_ids:
             return
         self.round_ids.add(usage.round_id)
@@ -190,7 +201,7 @@ class SweepLedger:
         for loop_id, loop_usage in usage.loops.items():
             if loop_usage.held_seconds or loop_usage.pulse_count:
                 holds = self._holds.get(loop_id) or self._holds.setdefault(loop_id, array("d"))
-                holds.extend((loop_usage.hold_end, loop_usage.held_seconds, loop_usage.pulse_count))
+                _insert_hold(holds, loop_usage)
                 self.last_hold_end = max(self.last_hold_end, loop_usage.hold_end)
         for loop_id, seconds in usage.wait_seconds.items():
             self._waits.setdefault(loop_id, array("d")).extend((usage.finished_at, seconds, 0))
@@ -219,6 +230,15 @@ class SweepLedger:
             voids=dict(Counter(totals.voids) + Counter(usage.voids)),
             receiver_voids=dict(Counter(totals.receiver_voids) + Counter(usage.receiver_voids)),
         )
+
+    def copy_with_holds(self, usages: Mapping[str, LoopUsage]) -> "SweepLedger":
+        """Return a read-only copy in which each loop of `usages` has one more hold."""
+        ledger = copy.copy(self)
+        if usages:
+            ledger._holds = self._holds | {x: array("d", self._holds.get(x, ())) for x in usages}
+            for loop_id, usage in usages.items():
+                _insert_hold(ledger._holds[loop_id], usage)
+        return ledger
 
     def list_recovered_loops(self) -> list[str]:
         """Return the loops that some round went without, unless their last hold failed."""

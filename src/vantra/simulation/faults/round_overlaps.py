@@ -1,15 +1,26 @@
-"""Checks in the store that no two unfinished rounds share a resource. It uses none of the planner's rules."""
+"""Checks in the store that no two unfinished rounds share a resource. It uses none of the planner's rules.
+
+Only a round with priority may use the loops that another round lists as preempted.
+"""
 
 import asyncio
 from contextlib import aclosing
 
 from vantra.coordinator.sweeps.context import run_until_first_returns
+from vantra.protocol.rounds import HoldPosition
 from vantra.simulation.faults.owner_activity import OwnerActivity
 from vantra.simulation.virtual.store import StoreCluster
 from vantra.store.fleets import FleetRepository
 from vantra.store.memory import MemoryStore
 from vantra.store.mirror import follow_prefix
-from vantra.store.rounds import HEADER_CODEC, PLAN_CODEC, ROUND_COUNTER_KEY, ROUND_PREFIX, RoundRepository
+from vantra.store.rounds import (
+    HEADER_CODEC,
+    PLAN_CODEC,
+    ROUND_COUNTER_KEY,
+    ROUND_PREFIX,
+    RoundHeader,
+    RoundRepository,
+)
 
 RESTORE_CHECK_SECONDS = 10.0  # Less than any round lasts.
 
@@ -18,6 +29,7 @@ class RoundOverlaps:
     def __init__(self) -> None:
         self.conflicts: list[str] = []
         self.concurrent_count = 0  # Rounds that were saved while another was unfinished.
+        self.preempted_keys: set[str] = set()  # Of the rounds that went on without some of their loops.
         self.owners = OwnerActivity()
 
     async def follow_rounds(self, store: StoreCluster) -> None:
@@ -35,27 +47,44 @@ class RoundOverlaps:
             )
 
     async def _check_rounds(self, data: MemoryStore) -> None:
-        unfinished: dict[str, set[str]] = {}  # By header key, the held loops and their resources.
+        unfinished: dict[str, dict[str, set[str]]] = {}  # By header key, the result of `_list_held_names`.
+        preempted_ids: dict[str, set[str]] = {}  # By header key.
         async with aclosing(follow_prefix(data, ROUND_PREFIX)) as updates:
             async for update in updates:
                 for change in update.changes:
                     if change.value is None:
                         unfinished.pop(change.key, None)
-                    elif change.key != ROUND_COUNTER_KEY and change.key not in unfinished:
-                        names = await _list_held_names(data, change.key, change.value)
+                    elif change.key != ROUND_COUNTER_KEY:
+                        header = HEADER_CODEC.decode(change.value)
+                        preempted_ids[change.key] = set(header.preempted_loops)
+                        if header.preempted_loops:
+                            self.preempted_keys.add(change.key)
+                        if change.key in unfinished:
+                            continue
+                        has_priority, names = await _list_held_names(data, change.key, header)
                         self.concurrent_count += bool(unfinished)
-                        self.conflicts += (
-                            f"{key} and {change.key} share {sorted(shared)}"
-                            for key, other_names in unfinished.items()
-                            if (shared := names & other_names)
-                        )
+                        for key, others in unfinished.items():
+                            held_ids = others.keys() - (preempted_ids[key] if has_priority else set())
+                            other_names = set[str]().union(*(others[x] for x in held_ids))
+                            if shared := other_names & set[str]().union(*names.values()):
+                                self.conflicts.append(f"{key} and {change.key} share {sorted(shared)}")
                         unfinished[change.key] = names
 
 
-async def _list_held_names(data: MemoryStore, key: str, header: bytes) -> set[str]:
+async def _list_held_names(
+    data: MemoryStore, key: str, header: RoundHeader
+) -> tuple[bool, dict[str, set[str]]]:
+    """Return whether the round has priority, and by held loop the names of it and of its resources.
+
+    A neighbor that an investigation only holds records nothing, so other rounds may use its resources.
+    """
     if (entry := await RoundRepository(data).load_plan(int(key.removeprefix(ROUND_PREFIX)))) is None:
-        return set()
-    held_ids = {hold.loop for hold in PLAN_CODEC.decode(entry.value).holds}
-    fleet = (await FleetRepository(data).load_version(HEADER_CODEC.decode(header).fleet_version)).fleet
-    loops = (loop for loop in fleet.loops if loop.id in held_ids)
-    return {name for x in loops for name in (f"loop {x.id}", *(f"resource {r}" for r in x.resources))}
+        return False, {}
+    plan = PLAN_CODEC.decode(entry.value)
+    names = {hold.loop: {f"loop {hold.loop}"} for hold in plan.holds}
+    passive_ids = {x.loop for x in plan.holds if x.position is HoldPosition.NEUTRAL}
+    passive_ids -= {x.sender for x in plan.experiments}
+    for loop in (await FleetRepository(data).load_version(header.fleet_version)).fleet.loops:
+        if loop.id in names and loop.id not in passive_ids:
+            names[loop.id].update(f"resource {x}" for x in loop.resources)
+    return plan.priority_id > 0, names

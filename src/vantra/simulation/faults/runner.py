@@ -4,9 +4,11 @@ import asyncio
 import dataclasses
 import random
 from collections.abc import Awaitable, Sequence
+from contextlib import suppress
 
 from vantra.protocol.diagnoses import DiagnosisRequest
-from vantra.protocol.sweeps import Sweep, SweepState
+from vantra.protocol.investigations import InvestigationRequest
+from vantra.protocol.sweeps import ConflictError, Sweep, SweepState
 from vantra.simulation.faults.change_faults import ChangeFaults
 from vantra.simulation.faults.change_invariants import ChangeChecker
 from vantra.simulation.faults.history import History
@@ -14,13 +16,15 @@ from vantra.simulation.faults.injection import ScheduleInjector
 from vantra.simulation.faults.invariants import PromiseChecker, Violation
 from vantra.simulation.faults.plant_safety import PlantSafetyChecker
 from vantra.simulation.faults.safety_faults import SafetyFaults
-from vantra.simulation.faults.schedule import Fault, FaultSchedule
+from vantra.simulation.faults.schedule import Fault, FaultSchedule, ScheduledInvestigation
 from vantra.simulation.run_record import RunRecord
 from vantra.simulation.scoring import MAX_SWEEP_HOURS, Score, score_run
 from vantra.simulation.virtual.deployment import Deployment, export_verdicts
 from vantra.simulation.virtual.runner import convert_verdicts, run_strictly, start_diagnosis
 
 RECOVERY_SECONDS = 300.0  # After the last fault, every lease has expired and every agent has reconnected.
+HOLD_TIMEOUT_SECONDS = 3600.0  # An investigation waits this long for a hold of its loop.
+HOLD_POLL_SECONDS = 30.0
 
 
 @dataclasses.dataclass(frozen=True)
@@ -60,6 +64,23 @@ def check_history(schedule: FaultSchedule, history: History, sweep: Sweep) -> Sc
     return ScheduleResult(violations, sweep, score, history)
 
 
+async def _run_investigation(scheduled: ScheduledInvestigation, deployment: Deployment) -> None:
+    host, deadline = deployment.loops.get(scheduled.loop), deployment.event_loop.now + HOLD_TIMEOUT_SECONDS
+    while deployment.event_loop.now < deadline and not (host and host.agent and host.agent.is_held):
+        await asyncio.sleep(HOLD_POLL_SECONDS)
+    await asyncio.sleep(scheduled.delay_seconds)
+    request = InvestigationRequest(scheduled.loop)
+    with suppress(ConflictError, LookupError, ValueError):  # It is offline or removed, or has no neighbor.
+        started = await deployment.retry_request(lambda x: x.investigations.start_investigation(request))
+        await asyncio.sleep(scheduled.duration_seconds)
+        await deployment.retry_request(lambda x: x.investigations.cancel_investigation(started.id))
+
+
+async def _run_investigations(schedule: FaultSchedule, deployment: Deployment) -> None:
+    for scheduled in schedule.investigations:
+        await _run_investigation(scheduled, deployment)
+
+
 async def _run_sweep(schedule: FaultSchedule, deployment: Deployment, history: History) -> Sweep:
     await deployment.start_hosts()
     if schedule.partition_loop_count:
@@ -80,6 +101,8 @@ async def _run_sweep(schedule: FaultSchedule, deployment: Deployment, history: H
             for change in schedule.change_faults:
                 injections.create_task(changes.inject_change(change))
             sweep = await start_sweep
+            if schedule.investigations and not sweep.diagnosis:
+                injections.create_task(_run_investigations(schedule, deployment))
             if schedule.safety_faults:
                 await SafetyFaults(deployment, history, injector, schedule.seed).run_faults(
                     schedule.safety_faults

@@ -160,6 +160,13 @@ class ChangeFault(msgspec.Struct, frozen=True):
 
 
 @dataclasses.dataclass(frozen=True)
+class ScheduledInvestigation:
+    loop: str
+    delay_seconds: float  # From the start of the loop's next hold.
+    duration_seconds: float  # It is cancelled then.
+
+
+@dataclasses.dataclass(frozen=True)
 class FaultSchedule:
     seed: int
     scenario: Scenario
@@ -173,6 +180,7 @@ class FaultSchedule:
     change_faults: tuple[ChangeFault, ...] = ()
     partition_loop_count: int | None = None  # It forces a cut into partitions of this size.
     group_count: int = 0  # Of data groups.
+    investigations: tuple[ScheduledInvestigation, ...] = ()  # They run in turn, from the sweep's start on.
 
 
 def generate_schedule(seed: int) -> FaultSchedule:
@@ -232,6 +240,20 @@ def generate_partitioned_schedule(seed: int) -> FaultSchedule:
         partition_loop_count=rng.randint(3, 6),
     )
     return _add_changes(schedule) if rng.random() < 0.3 else schedule
+
+
+def add_investigations(schedule: FaultSchedule) -> FaultSchedule:
+    """Investigate some loops during the sweep, which preempts parts of its rounds.
+
+    Half of the fleets lose their forced partitions, whose rounds are mostly too small to go on.
+    """
+    rng, fleet = random.Random(f"{schedule.seed}/investigations"), schedule.scenario.fleet
+    investigations = tuple(
+        ScheduledInvestigation(x.id, rng.uniform(0, 600), rng.uniform(0, 3600))
+        for x in rng.sample(fleet.loops, min(6, len(fleet.loops)))
+    )
+    loop_count = rng.choice((schedule.partition_loop_count, None))
+    return dataclasses.replace(schedule, investigations=investigations, partition_loop_count=loop_count)
 
 
 def add_data_groups(schedule: FaultSchedule) -> FaultSchedule:
