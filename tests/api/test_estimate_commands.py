@@ -1,5 +1,6 @@
 """What the commands say before work starts, and after work without a result."""
 
+import asyncio
 import json
 from unittest.mock import Mock
 
@@ -51,6 +52,23 @@ async def test_estimate_is_extrapolated_if_the_dry_run_times_out(server, monkeyp
     monkeypatch.setattr(dry_run_process, "TIMEOUT_SECONDS", 0.05)
     estimate = await server.operator.post("/v1/sweeps/estimate", PAIR_REQUEST)
     assert estimate["round_count"] is None and estimate["held_loop_hours"] > 0
+
+
+async def test_child_serves_later_estimates_and_exits_when_idle(server, monkeypatch):
+    dry_runs = server.coordinator.estimates.dry_runs
+    first, process = await server.operator.post("/v1/sweeps/estimate", PAIR_REQUEST), dry_runs.process
+    monkeypatch.setattr(dry_run_process, "IDLE_TIMEOUT_SECONDS", 0.5)
+    second = await server.operator.post("/v1/sweeps/estimate", PAIR_REQUEST)
+    assert first["round_count"] and second["round_count"] and dry_runs.process is process
+    await asyncio.wait_for(process.wait(), 10)
+    assert dry_runs.process is None
+
+
+async def test_child_that_was_killed_is_replaced(server):
+    await server.operator.post("/v1/sweeps/estimate", PAIR_REQUEST)
+    (process := server.coordinator.estimates.dry_runs.process).kill()
+    await process.wait()
+    assert (await server.operator.post("/v1/sweeps/estimate", PAIR_REQUEST))["round_count"]
 
 
 async def test_plan_keeps_to_the_budget_less_the_reserve(server, run_command, tmp_path):

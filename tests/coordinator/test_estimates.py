@@ -5,11 +5,20 @@ import asyncio
 import pytest
 
 from tests.coordinator.sweep_harness import DAY, HOUR, SweepHarness, build_loop
-from vantra.fleet.model import Channel
+from tests.investigation.harness import RECEIVER, build_loops
+from vantra.fleet.model import Channel, Fleet, Resource
+from vantra.fleet.topology import Topology
+from vantra.investigation.cases import build_case
+from vantra.planning.costs.dry_run_jobs import DryRunJob
+from vantra.planning.costs.timeline import StartConditions
+from vantra.planning.investigations.estimate import estimate_investigation
+from vantra.planning.sweeps.rules import FleetStatus
 from vantra.protocol.diagnoses import DiagnosisRequest
 from vantra.protocol.investigations import InvestigationRequest, Outcome
 from vantra.protocol.sweeps import ConflictError, PairScope, SweepPolicy
 from vantra.protocol.verdicts import UndecidedReason
+from vantra.simulation.generator import GeneratorOptions, generate_scenario
+from vantra.simulation.map_dry_run import run_dry_runs
 
 PAIR = PairScope(pairs=(("a", "b"),))
 
@@ -38,6 +47,33 @@ def test_retest_of_a_coupling_is_priced_with_its_confirmation_and_rests():
         assert_close(estimate.held_loop_hours, retest.progress.held_loop_hours, 2)
         assert_close(estimate.sweep_hours * HOUR, retest.finished_at - retest.started_at, 2)
         assert estimate.held_loop_hours > uncoupled.held_loop_hours
+
+
+def build_conditions(topology):
+    status = FleetStatus(dict.fromkeys(topology.loops, 0.0))
+    return StartConditions(0.0, SweepPolicy(), status, (), 0, 30.0, 7 * DAY)
+
+
+def test_retest_before_the_first_sweep_does_not_wait_for_a_lag_policy():
+    fleet = generate_scenario(GeneratorOptions(loop_count=12, seed=1)).fleet
+    topology, receiver = Topology(fleet), fleet.loops[0].id
+    conditions = build_conditions(topology)
+    cost = run_dry_runs(
+        DryRunJob(fleet, 0, {}, conditions, 1, {receiver: topology.list_senders(receiver)[:2]})
+    )
+    assert (cost.open_count, cost.reasons) == (0, ())
+
+
+def test_investigation_of_a_weak_mapped_harm_is_priced_with_a_longer_train():
+    topology = Topology(Fleet((Resource("feed"),), tuple(build_loops(4))))
+    case = build_case(topology, InvestigationRequest(RECEIVER))
+    conditions = build_conditions(topology)
+    effects = ({}, {"batch-0": ("latency", 20.0)}, {"batch-0": ("latency", 5.0)})
+    unmapped, strong, weak = (
+        estimate_investigation(topology, case._replace(map_effects=x), conditions, {"latency": 2.0})
+        for x in effects
+    )
+    assert unmapped == strong and weak.cause_held_loop_hours > 1.5 * strong.cause_held_loop_hours
 
 
 def test_every_estimate_names_an_exhausted_budget_and_the_diagnosis_records_it():

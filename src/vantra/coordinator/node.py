@@ -433,6 +433,7 @@ class Coordinator:
             self._ready.clear()
             self.connections.close_sessions()
             await self.tasks.close()
+            await self.estimates.dry_runs.close()
 
     def create_diagnosis_work(
         self, amplitudes: Mapping[str, ReducedAmplitude], fence: Compare

@@ -59,7 +59,7 @@ class InvestigationPlan(msgspec.Struct, frozen=True):
 
     neighbor_count: int
     first_ranking_hours: float | None  # None if the limits allow no round.
-    # If the first search shows one cause of 10 noise units, and its first test confirms it.
+    # If the first search shows the map's largest harms, or else one of 10 noise units, and tests pass.
     cause_held_loop_hours: float
     cause_hours: float
     # If no search shows any.

@@ -187,15 +187,18 @@ class IdealSweep:
                 for x in range(math.ceil((start - origin) / step), math.ceil((end - origin) / step))
             ]
 
-        def record_trial(time: float) -> None:
-            log.times.append(time)
-            for name, value in self.plant.read_parameters(loop_id, time).items():
-                log.positions[name].append(compute_position(loop.parameters[name], value))
+        def record_trials(times: Sequence[float], _: float) -> None:
+            log.times.extend(times)
+            for name, values in self.plant.read_parameter_series(loop_id, times).items():
+                log.positions[name].extend(compute_position(loop.parameters[name], x) for x in values)
 
         origin = self._hold_ends.get(loop_id, self._start_time + self.plant.get_trial_offset(loop_id))
         starts = list_trial_starts(origin, self.time, hold.start if hold else end)
         starts += [hold.start, *list_trial_starts(hold.end, hold.end, end)] if hold else []
-        events += ((time + 1e-6, record_trial) for time in starts)
+        times = [time + 1e-6 for time in starts]
+        # Nothing writes to a loop without a hold, so one read serves all of its trials.
+        batches = [[time] for time in times] if hold else [times] * bool(times)
+        events += ((batch[0], partial(record_trials, batch)) for batch in batches)
         return log
 
     def _schedule_experiment(self, experiment: Experiment, hold: Observation, events: list[_Event]) -> Lease:

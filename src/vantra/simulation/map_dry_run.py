@@ -1,16 +1,21 @@
 """Prices a retest or a diagnosis by running it on the plant that the map describes.
 
-As a module, it reads a pickled `DryRunJob` from stdin, and writes a pickled `PlannedCost` to stdout.
+As a module, it answers each pickled `DryRunJob` on stdin with a `PlannedCost`, as a line of JSON on stdout.
 See journal/planned-estimates.md.
 """
 
+import gc
 import os
 import pickle
 import random
+import signal
 import sys
 from collections.abc import Collection, Mapping
+from contextlib import suppress
 
+import msgspec
 from msgspec.structs import replace
+from threadpoolctl import threadpool_limits
 
 from vantra.detection.receiver import apply_lag_policies, open_pairs, summarize_demand
 from vantra.diagnosis.assessment import Assessment, PushRequest
@@ -78,13 +83,15 @@ class _RetestDryRun(_DryRun):
         return {x: state.open_senders for x, state in self.states.items() if state.open_senders}
 
     def _plan_next_round(self) -> RoundPlan | None:
-        """The lag policies stay, because the whole fleet's couplings have decided them."""
+        """The lag policies stay, unless pairs wait for one that the fleet's couplings have not decided."""
         if plan := self._plan_demands():
             return plan
         for x in self._list_open_senders():
             self.states[x] = apply_lag_policies(self.topology, self.states[x], {}, True, self.time)
             self._demands[x] = summarize_demand(self.topology, self.states[x])
-        return self._plan_demands()
+        if plan := self._plan_demands():
+            return plan
+        return self._plan_demands() if self._apply_lag_policies(is_final=True) else None
 
     def _plan_requests(self, demands: Mapping[str, ReceiverDemand], start: float) -> RoundPlan | None:
         self._timeline.now = self.time
@@ -142,6 +149,17 @@ def run_dry_runs(job: DryRunJob) -> PlannedCost:
     return combine_costs(costs)
 
 
-if __name__ == "__main__":
+def _serve_jobs() -> None:
+    """Return at the end of stdin, so also if the worker is killed."""
     os.nice(NICENESS)
-    pickle.dump(run_dry_runs(pickle.load(sys.stdin.buffer)), sys.stdout.buffer)
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    threadpool_limits(1)
+    gc.freeze()
+    gc.set_threshold(100_000)  # A run leaves few reference cycles.
+    with suppress(EOFError):
+        while True:
+            print(msgspec.json.encode(run_dry_runs(pickle.load(sys.stdin.buffer))).decode(), flush=True)
+
+
+if __name__ == "__main__":
+    _serve_jobs()

@@ -7,7 +7,7 @@ import math
 from collections.abc import Collection, Mapping, Sequence
 from contextlib import suppress
 
-from vantra.coordinator.costs.dry_run_process import DryRunProcesses, RunDryRun
+from vantra.coordinator.costs.dry_run_process import DryRunProcess, RunDryRun
 from vantra.coordinator.costs.start_conditions import StartConditionReader
 from vantra.coordinator.diagnosis.service import DiagnosisService
 from vantra.coordinator.fleet_registry import FleetRegistry, FleetVersion
@@ -45,6 +45,10 @@ from vantra.store.sweeps import CostRecord, SweepControl
 # The receivers' holds for one look at each test. A dry run analyzes about three times as many, in 30 ms each.
 # A larger retest resembles a sweep, and is extrapolated from the last one.
 MAX_DRY_RUN_HOLD_COUNT = 150
+# With more senders for each receiver, as in the retest of a resource, the pairs share their rounds like those
+# of a sweep. From this many holds on, the measured sweep is then the better basis.
+MAX_SPARSE_SENDER_COUNT = 3
+MAX_DENSE_HOLD_COUNT = 60
 # Each diagnosed channel takes up to 3 s. Over more of them, the errors of their typical costs average out.
 MAX_DRY_RUN_TARGET_COUNT = 6
 
@@ -54,6 +58,12 @@ def _count_min_holds(topology: Topology, senders: Mapping[str, Collection[str]])
     return sum(
         math.ceil(cost.loops[x.id].held_seconds / x.get_max_hold_seconds(topology.settings)) for x in loops
     )
+
+
+def _resembles_sweep(topology: Topology, senders: Mapping[str, Collection[str]]) -> bool:
+    is_dense = sum(map(len, senders.values())) > MAX_SPARSE_SENDER_COUNT * len(senders)
+    max_count = MAX_DENSE_HOLD_COUNT if is_dense else MAX_DRY_RUN_HOLD_COUNT
+    return len(senders) > max_count or _count_min_holds(topology, senders) > max_count
 
 
 class EstimateService:
@@ -71,7 +81,8 @@ class EstimateService:
         run_blocking: RunBlocking,
     ) -> None:
         self.conditions = conditions
-        self.run_dry_run: RunDryRun = DryRunProcesses().run_job  # Virtual time replaces it.
+        self.dry_runs = DryRunProcess()
+        self.run_dry_run: RunDryRun = self.dry_runs.run_job  # Virtual time replaces it.
         self._fleets = fleets
         self._sweeps = sweeps
         self._diagnoses = diagnoses
@@ -102,7 +113,7 @@ class EstimateService:
             validate_deadline(topology, deadline_seconds)
         validate_measurement_hours(control.policy, measurement_hours, now)
         record, planned = await self._sweeps.repository.load_cost(), None
-        if senders and await run_blocking(_count_min_holds, topology, senders) <= MAX_DRY_RUN_HOLD_COUNT:
+        if senders and not await run_blocking(_resembles_sweep, topology, senders):
             planned = await self._run_job(topology, control, senders, ())
         if planned:
             held_seconds, seconds, reasons = planned.held_seconds, planned.duration_seconds, planned.reasons
@@ -145,7 +156,9 @@ class EstimateService:
         case = await self._investigations.load_case(topology, request)
         part = topology.select_neighborhood(request.loop, *case.requested_senders)
         conditions = await self.conditions.load_conditions(topology, part, await self._sweeps.get_policy())
-        return await self._run_blocking(estimate_investigation, part, case, conditions)
+        states = await self._receivers.load_map_states([request.loop])
+        noise_units = dict(x for state in states for verdict in state.verdicts for x in verdict.noise_units)
+        return await self._run_blocking(estimate_investigation, part, case, conditions, noise_units)
 
     async def _extrapolate_cost(
         self, fleet: FleetVersion, senders: Mapping[str, Collection[str]] | None, record: CostRecord | None

@@ -29,13 +29,16 @@ from vantra.protocol.diagnoses import DiagnosisPlan, SenderPlan
 from vantra.protocol.sweeps import HoldBudgets, LoopCost, SweepCost
 from vantra.protocol.verdicts import UndecidedReason
 
-# The mean over generated fleets. Most of them serve only the target that is harmed most.
-EXPECTED_REFINEMENT_PULSES = (16, 6, 6)  # By round.
+# Means over generated fleets, by round: for the target that is harmed most, and for each other one.
+EXPECTED_REFINEMENT_PULSES = (16, 12, 8, 6, 6)
+EXPECTED_FURTHER_PULSES = (8, 6, 6)
 # A corner whose largest harm is below this many tolerances needs about this many holds to bound a slow part.
 MAX_BOUNDED_SIZE = 3.0
-EXPECTED_BOUNDING_COUNT = 3
+EXPECTED_BOUNDING_COUNT = 6
 # The holds that rule out a slow part on sides without an effect. Two pushes cover all of those sides.
 EXPECTED_WEAK_HOLD_COUNT = 3
+# A round of several senders lasts as long as its longest job, which delays the others by about this factor.
+SHARED_ROUND_FACTOR = 1.2
 MAX_SAMPLED_SENDERS = 500
 
 
@@ -45,7 +48,7 @@ def _list_expected_requests(case: Case, scan: list[Direction]) -> list[PushReque
         return []
     checks = scan[:1] * CHECK_PULSE_COUNTS[0] * sum(len(x) > 1 for x in list_covering_orthants(case, ()))
     groups = split_by_lag({target: target.expected_lag for target in case.targets})
-    worst = max(case.targets, key=lambda target: target.compute_size())
+    worst, *others = sorted(case.targets, key=lambda target: -target.compute_size())
     harmed_targets: dict[int, dict[Target, Lag]] = {}  # Each probe stands for one corner.
     for target in case.targets:
         probe_index = min(target.list_harmful_probes(), default=0)
@@ -66,6 +69,7 @@ def _list_expected_requests(case: Case, scan: list[Direction]) -> list[PushReque
         ),
         *(PushRequest(scan + checks, lags) for lags in groups),
         *(PushRequest(scan[:1] * x, {worst: worst.expected_lag}) for x in EXPECTED_REFINEMENT_PULSES),
+        *(PushRequest(scan[:1] * x, {y: y.expected_lag}) for y in others for x in EXPECTED_FURTHER_PULSES),
     ]
 
 
@@ -159,6 +163,7 @@ class DiagnosisWorkModel:
             sum(held_seconds.values()) / max(self._fleet.held_limit, 1),
             *loop_seconds,
         )
+        duration_seconds *= SHARED_ROUND_FACTOR if len(cases) > 1 else 1.0
         return RemainingWork(held_seconds, duration_seconds, pulse_count)
 
     def _list_remaining_stages(self, sender: str, progress: SenderProgress) -> list[tuple[_Stage, float]]:

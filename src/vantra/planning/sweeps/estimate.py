@@ -20,6 +20,8 @@ from vantra.protocol.sweeps import LoopCost, MeasuredSweep, SweepCost
 
 # Lags are rounded to powers of this, which bounds the number of distinct opening demands.
 _LAG_STEP = 1.05
+# A retest costs this much more than its share of a sweep, since fewer pairs share each settling and train.
+RETEST_COST_FACTOR = 1.2
 
 
 class _OpeningDemand(NamedTuple):
@@ -60,10 +62,18 @@ def estimate_scope(
     sample_demands, costs = _compute_loop_demands(sample), previous.cost.loops
     ratio = _divide(sum(x.held_seconds for x in costs.values()), sum(sample_demands.values()))
     ratios = {x: cost.held_seconds / sample_demands[x] for x, cost in costs.items() if sample_demands.get(x)}
+    sample_duration = _compute_duration(sample, sample_demands)
+    if senders is not None:
+        duration = _add_retest_overhead(duration, sample_duration)
+        demands = {x: _add_retest_overhead(y, sample_demands.get(x, 0.0)) for x, y in demands.items()}
     return SweepCost(
-        previous.cost.active_seconds * _divide(duration, _compute_duration(sample, sample_demands)),
+        previous.cost.active_seconds * _divide(duration, sample_duration),
         {x: LoopCost(seconds * ratios.get(x, ratio)) for x, seconds in demands.items()},
     )
+
+
+def _add_retest_overhead(seconds: float, sweep_seconds: float) -> float:
+    return max(seconds, min(RETEST_COST_FACTOR * seconds, sweep_seconds))
 
 
 def calibrate_cost(estimate: SweepCost, previous_estimate: SweepCost, measured: SweepCost) -> SweepCost:
