@@ -58,9 +58,8 @@ def test_retest_before_the_first_sweep_does_not_wait_for_a_lag_policy():
     fleet = generate_scenario(GeneratorOptions(loop_count=12, seed=1)).fleet
     topology, receiver = Topology(fleet), fleet.loops[0].id
     conditions = build_conditions(topology)
-    cost = run_dry_runs(
-        DryRunJob(fleet, 0, {}, conditions, 1, {receiver: topology.list_senders(receiver)[:2]})
-    )
+    sender = topology.list_senders(receiver)[0]
+    cost = run_dry_runs(DryRunJob(fleet, 0, {}, conditions, 1, {receiver: [sender], sender: [receiver]}))
     assert (cost.open_count, cost.reasons) == (0, ())
 
 

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from vantra.fleet.model import Loop
 from vantra.fleet.positions import compute_value
 from vantra.investigation.cases import Case
-from vantra.investigation.ranking import Ranking
+from vantra.investigation.ranking import MIN_SUSPECT_PROBABILITY, Ranking
 from vantra.investigation.search import MAX_VOID_ROUND_COUNT, Attempt, SearchState, list_suspects
 from vantra.protocol.investigations import (
     Candidate,
@@ -74,9 +74,16 @@ def list_candidates(case: Case, state: SearchState, ranking: Ranking) -> tuple[C
         else:
             candidate = Candidate(sender, status, probability, is_on_map=is_on_map)
         candidates.append(candidate)
-    order = {CandidateStatus.CONFIRMED: 0, CandidateStatus.SUSPECT: 1}
-    candidates.sort(key=lambda x: (order.get(x.status, 2), -x.probability * (x.status not in order)))
-    return tuple(candidates[:MAX_CANDIDATE_COUNT])
+    return tuple(sorted(candidates, key=_compute_rank_key)[:MAX_CANDIDATE_COUNT])
+
+
+def _compute_rank_key(candidate: Candidate) -> tuple[int, float]:
+    """Likely suspects keep their order, which is by harm. All others follow by probability."""
+    if candidate.status is CandidateStatus.CONFIRMED:
+        return 0, 0.0
+    if candidate.status is CandidateStatus.SUSPECT and candidate.probability >= MIN_SUSPECT_PROBABILITY:
+        return 1, 0.0
+    return 2, -candidate.probability
 
 
 def list_findings(case: Case, state: SearchState, investigation_id: int) -> tuple[Finding, ...]:

@@ -39,7 +39,10 @@ MAX_REQUESTED_SENDER_COUNT = 3
 def validate_request(topology: Topology, request: InvestigationRequest) -> None:
     receiver = get_loop(topology, request.loop)
     if request.channel is not None and request.channel not in (x.id for x in receiver.channels):
-        raise LookupError(f"channel {format_value(request.channel)} is not in loop {receiver.id!r}")
+        known_ids = ", ".join(x.id for x in receiver.channels) or "none"
+        raise LookupError(
+            f"channel {format_value(request.channel)} is not in loop {receiver.id!r}, which has: {known_ids}"
+        )
     if len(request.senders) > MAX_REQUESTED_SENDER_COUNT:
         raise ValueError(f"senders may name {MAX_REQUESTED_SENDER_COUNT} loops, got {len(request.senders)}")
     for sender in request.senders:

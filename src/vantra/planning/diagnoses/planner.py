@@ -201,6 +201,10 @@ class DiagnosisPlanner:
             )
             for loop_id, (first, last) in sorted(schedule.holds.items())
         )
+        sender_ids, seconds = {x.sender for x in experiments}, defaultdict[str, float](float)
+        for hold in holds:
+            role = HoldRole.SENDER if hold.loop in sender_ids else HoldRole.NOISY_NEIGHBOR
+            seconds[HoldRole.RECEIVER if hold.recordings else role] += hold.end - hold.start
         return RoundPlan(
             request.round_id,
             request.sweep_id,
@@ -208,5 +212,5 @@ class DiagnosisPlanner:
             max(hold.end for hold in holds),
             holds,
             tuple(sorted(experiments, key=lambda experiment: experiment.start)),
-            {"diagnosis": {HoldRole.UNKNOWN: sum(hold.end - hold.start for hold in holds)}},
+            {"diagnosis": dict(seconds)},
         )
