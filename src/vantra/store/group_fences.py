@@ -11,9 +11,8 @@ store waits for a group.
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable, Sequence
-from functools import partial
-from typing import Any
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 
 from vantra.store.interface import (
     MAX_TRANSACTION_OPERATIONS,
@@ -24,7 +23,7 @@ from vantra.store.interface import (
     StoreUnavailableError,
 )
 from vantra.store.placement import FENCE_PREFIX, is_group_key
-from vantra.store.traffic import REQUEST_METHODS
+from vantra.store.scoped import ScopedStore
 
 MAX_CACHED_FENCES = 1024
 
@@ -42,22 +41,17 @@ class GroupUnavailableError(StoreUnavailableError):
     """One data group has no quorum. The other stores may have one."""
 
 
-class _NamedGroup:
+class _NamedGroup(ScopedStore):
     """Implements `Store`. Its errors name the group."""
 
     def __init__(self, store: Store, index: int) -> None:
-        self._store = store
+        super().__init__(store)
         self._index = index
 
-    def __getattr__(self, name: str) -> Any:
-        attribute = getattr(self._store, name)
-        return partial(self._send_request, attribute) if name in REQUEST_METHODS else attribute
-
-    async def _send_request(
-        self, method: Callable[..., Awaitable[Any]], *arguments: Any, **options: Any
-    ) -> Any:
+    @contextmanager
+    def _enter_request(self) -> Iterator[None]:
         try:
-            return await method(*arguments, **options)
+            yield
         except StoreUnavailableError as error:
             raise GroupUnavailableError(f"data group {self._index} is unavailable: {error}") from error
 

@@ -1,14 +1,12 @@
 """Classes of store requests. Each has its own connections and slots, so none waits behind another's burst."""
 
-from collections.abc import Awaitable, Callable
+from collections.abc import Iterator
+from contextlib import contextmanager
 from contextvars import ContextVar
 from enum import Enum, auto
-from functools import partial
-from typing import Any
 
 from vantra.store.interface import Store
-
-REQUEST_METHODS = frozenset({"get", "get_many", "get_range", "commit"})
+from vantra.store.scoped import ScopedStore
 
 
 class TrafficClass(Enum):
@@ -21,22 +19,17 @@ class TrafficClass(Enum):
 CURRENT_TRAFFIC_CLASS = ContextVar("traffic_class", default=TrafficClass.DEFAULT)
 
 
-class ClassifiedStore:
+class ClassifiedStore(ScopedStore):
     """Implements `Store`. Its requests have `traffic_class`, through any wrappers around the back end."""
 
     def __init__(self, store: Store, traffic_class: TrafficClass) -> None:
-        self._store = store
+        super().__init__(store)
         self._traffic_class = traffic_class
 
-    def __getattr__(self, name: str) -> Any:
-        attribute = getattr(self._store, name)
-        return partial(self._send_request, attribute) if name in REQUEST_METHODS else attribute
-
-    async def _send_request(
-        self, method: Callable[..., Awaitable[Any]], *arguments: Any, **options: Any
-    ) -> Any:
+    @contextmanager
+    def _enter_request(self) -> Iterator[None]:
         token = CURRENT_TRAFFIC_CLASS.set(self._traffic_class)
         try:
-            return await method(*arguments, **options)
+            yield
         finally:
             CURRENT_TRAFFIC_CLASS.reset(token)
