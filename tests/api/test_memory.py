@@ -66,7 +66,7 @@ async def test_collection_waits_for_the_end_of_a_round(monkeypatch):
     monkeypatch.setattr(gc, "collect", lambda: collection_times.append(event_loop.time()))
     monkeypatch.setattr(memory.ctypes, "CDLL", lambda _: None)
     plan = SimpleNamespace(start=event_loop.time(), end=event_loop.time() + memory.MAX_DELAY_SECONDS + 100)
-    metrics = SimpleNamespace(closed_socket_count=0)
+    metrics = SimpleNamespace(closed_socket_count=0, agent_connection_count=0)
     task = asyncio.create_task(
         memory.MemoryReclaimer(metrics, create_coordinator(plan), is_serving=True).run()
     )
@@ -78,6 +78,23 @@ async def test_collection_waits_for_the_end_of_a_round(monkeypatch):
 
 
 @use_virtual_time
+async def test_worker_with_many_connections_collects_only_after_its_memory_has_grown(monkeypatch):
+    collections, usage = [], SimpleNamespace(ru_maxrss=1000)
+    monkeypatch.setattr(gc, "collect", lambda: collections.append(usage.ru_maxrss))
+    monkeypatch.setattr(memory.ctypes, "CDLL", lambda _: None)
+    monkeypatch.setattr(memory.resource, "getrusage", lambda _: usage)
+    metrics = SimpleNamespace(closed_socket_count=0, agent_connection_count=5000)
+    coordinator = create_coordinator(SimpleNamespace(start=-100, end=-100))
+    task = asyncio.create_task(memory.MemoryReclaimer(metrics, coordinator, is_serving=True).run())
+    for usage.ru_maxrss in (1000, 1200, 1300, 1500):
+        await asyncio.sleep(1)
+        metrics.closed_socket_count += memory.MAX_UNCOLLECTED_SOCKETS
+        await asyncio.sleep(2 * memory.SERVER_COLLECTION_SECONDS)
+    task.cancel()
+    assert collections == [1300]
+
+
+@use_virtual_time
 async def test_heap_is_trimmed_between_the_holds_of_rounds(monkeypatch):
     trim_times, event_loop = [], asyncio.get_running_loop()
 
@@ -86,7 +103,7 @@ async def test_heap_is_trimmed_between_the_holds_of_rounds(monkeypatch):
 
     monkeypatch.setattr(memory, "_trim_heap", record_trim)
     plan = SimpleNamespace(start=event_loop.time(), end=event_loop.time() + 3 * memory.TRIM_INTERVAL_SECONDS)
-    metrics = SimpleNamespace(closed_socket_count=0)
+    metrics = SimpleNamespace(closed_socket_count=0, agent_connection_count=0)
     reclaimer = memory.MemoryReclaimer(metrics, create_coordinator(plan), is_serving=True)
     task = asyncio.create_task(reclaimer.run())
     await asyncio.sleep(5 * memory.TRIM_INTERVAL_SECONDS)
