@@ -4,7 +4,7 @@ Alarms travel with presence, so every node has them and the sender's own node en
 """
 
 import asyncio
-import math
+import heapq
 from collections.abc import Iterable, Set
 
 from vantra.coordinator.membership.presence import Presence
@@ -44,7 +44,7 @@ class Guardrails(Observable[[Set[str]]]):
         # By resource: its loops that have an alarm, or have a guardrail and are offline or yet to report.
         self._suspects: dict[str, dict[str, Loop]] = {}
         self._offline_deadlines: dict[str, float] = {}  # Event-loop time.
-        self._first_deadline = math.inf
+        self._deadline_heap: list[tuple[float, str]] = []  # It keeps those of loops that have returned.
         self._has_earlier_deadline = asyncio.Event()
         presence.add_listener(self._apply_presence)
 
@@ -107,18 +107,23 @@ class Guardrails(Observable[[Set[str]]]):
         event_loop = asyncio.get_running_loop()
         while True:
             await self._has_earlier_deadline.wait()
-            while self._first_deadline < math.inf:
+            while self._deadline_heap:
                 self._has_earlier_deadline.clear()
-                await wait_for_event(self._has_earlier_deadline, self._first_deadline - event_loop.time())
+                deadline, _ = self._deadline_heap[0]
+                await wait_for_event(self._has_earlier_deadline, deadline - event_loop.time())
                 if not self._has_earlier_deadline.is_set():
-                    self._expire_deadlines(max(self._first_deadline, event_loop.time()))
+                    self._expire_deadlines(max(deadline, event_loop.time()))
 
     def _expire_deadlines(self, now: float) -> None:
-        self._offline_deadlines = {
-            loop_id: deadline for loop_id, deadline in self._offline_deadlines.items() if deadline > now
-        }
-        self._first_deadline = min(self._offline_deadlines.values(), default=math.inf)
-        self._notify_listeners(self._guarding_loops.keys())
+        resources = set[str]()
+        while self._deadline_heap and self._deadline_heap[0][0] <= now:
+            deadline, loop_id = heapq.heappop(self._deadline_heap)
+            if self._offline_deadlines.get(loop_id) == deadline:
+                del self._offline_deadlines[loop_id]
+                if self._topology and (loop := self._topology.loops.get(loop_id)):
+                    resources.update(loop.resources)
+        if resources:
+            self._notify_listeners(resources)
 
     def _apply_presence(self, loop_id: str) -> None:
         if not self._topology or not (loop := self._topology.loops.get(loop_id)):
@@ -131,9 +136,9 @@ class Guardrails(Observable[[Set[str]]]):
         else:
             seconds = RECONNECT_TRIALS * loop.get_trial_seconds(self._topology.settings) / self._clock.speed
             deadline = self._offline_deadlines[loop_id] = asyncio.get_running_loop().time() + seconds
-            if deadline < self._first_deadline:
-                self._first_deadline = deadline
+            if not self._deadline_heap or deadline < self._deadline_heap[0][0]:
                 self._has_earlier_deadline.set()
+            heapq.heappush(self._deadline_heap, (deadline, loop_id))
 
     def _index_loop(self, loop: Loop) -> bool:
         presence = self._presence
