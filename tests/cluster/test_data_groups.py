@@ -146,5 +146,9 @@ async def test_status_metrics_and_readiness_show_a_group_without_a_quorum(tmp_pa
         await wait_for_groups((True, 1), (False, 0))
         metrics = b"".join([chunk async for chunk in client.stream_body("/metrics")]).decode()
         assert 'vantra_data_group_available{group="1"} 0.0' in metrics and "vantra_quorum 1.0" in metrics
-        with pytest.raises(ApiError, match="member of data group 1"):
+        await wait_for_response(client, "/readyz")  # The node still delivers stops.
+        await cluster.kill_nodes(0)
+        cluster.start_nodes(0, worker_count=1)
+        await wait_for_groups((True, 1), (False, 0))
+        with pytest.raises(ApiError, match="member of data group 1"):  # It may lack the group's last writes.
             await client.get("/readyz")

@@ -34,6 +34,9 @@ class GroupHealth:
         tls = settings.etcd_tls if self._endpoints else None
         self._gateway = EtcdGateway(tls.create_context(ssl.Purpose.SERVER_AUTH) if tls else None)
         self._cluster_ids: tuple[int, ...] = ()
+        self._voted_indexes: set[int] = (
+            set()
+        )  # The groups in which the node's member has voted since the start.
         self._statuses: list[DataGroupStatus] = []
         self._expiry_time = -math.inf
         self._lock = asyncio.Lock()
@@ -47,13 +50,23 @@ class GroupHealth:
         return self._statuses
 
     async def find_lagging_group(self) -> int | None:
-        """Return a group in which this node's own member does not vote, or has not caught up."""
+        """Return a group in which this node's own member does not vote, or has not caught up.
+
+        A running member does not count if its whole group has lost its quorum since the worker started.
+        Otherwise a load balancer would drop all of that group's nodes, which still deliver stops.
+        """
         if self._local_indexes:
             await self._load_cluster_ids()
         for index in self._local_indexes:
-            if await self._read_voter(index, self._endpoints[index][0]) is None:
+            if await self._read_voter(index, self._endpoints[index][0]):
+                self._voted_indexes.add(index)
+            elif not (index in self._voted_indexes and await self._is_waiting_for_quorum(index)):
                 return index
         return None
+
+    async def wait_for_first_votes(self) -> None:
+        while await self.find_lagging_group() is not None:
+            await asyncio.sleep(CACHE_SECONDS)
 
     async def close(self) -> None:
         await self._gateway.close()
@@ -64,6 +77,12 @@ class GroupHealth:
             with suppress(StoreError, TimeoutError):
                 identity = await asyncio.wait_for(load_group_identity(self._control), TIMEOUT_SECONDS)
                 self._cluster_ids = identity.cluster_ids
+
+    async def _is_waiting_for_quorum(self, index: int) -> bool:
+        with suppress(StoreError):
+            await self._gateway.read_metrics(self._endpoints[index][0])
+            return not (await self._read_group(index)).is_available
+        return False
 
     async def _read_group(self, index: int) -> DataGroupStatus:
         members = await asyncio.gather(*(self._read_voter(index, x) for x in self._endpoints[index]))
