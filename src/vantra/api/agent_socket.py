@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import random
 from collections import deque
 
 import msgspec
@@ -28,11 +27,8 @@ from vantra.protocol.messages import (
 logger = logging.getLogger(__name__)
 routes = RouteTable()
 
-# A connection that is silent for this long is pinged, and closed after half as long again.
-HEARTBEAT_SECONDS = 20.0
 CLOSE_TIMEOUT_SECONDS = 1.0
-# Data that arrives while a socket closes restarts aiohttp's heartbeat, which uses it for 1.5 more intervals.
-RELEASE_DELAY_SECONDS = 3 * HEARTBEAT_SECONDS
+RELEASE_DELAY_SECONDS = 10 * CLOSE_TIMEOUT_SECONDS  # aiohttp uses a socket until it has closed.
 MAX_MESSAGE_BYTES = 16 * 2**20
 MAX_QUEUED_MESSAGES = 1000
 FRAMES_PER_YIELD = 32
@@ -130,7 +126,6 @@ async def connect_agent(context: RequestContext) -> web.StreamResponse:
     socket = web.WebSocketResponse(
         autoping=False,  # So that pings count toward the message rate.
         timeout=CLOSE_TIMEOUT_SECONDS,
-        heartbeat=HEARTBEAT_SECONDS * random.uniform(0.5, 1.0),  # Agents fall silent together after a hold.
         compress=False,
         max_msg_size=MAX_MESSAGE_BYTES,
     )
@@ -142,11 +137,15 @@ async def connect_agent(context: RequestContext) -> web.StreamResponse:
     access.track_connection(principal, writer.close)
     limits.add_pending_connection(writer.close)
     metrics.agent_connection_count += 1
-    frame_count = 0
+    frame_count, keepalives = 0, context.services.keepalives
     try:
-        with context.services.keepalives.register_socket(socket, context.request.transport) as keepalive:
-            await context.services.keepalives.announce_interval(socket)
+        with (
+            keepalives.register_socket(socket, context.request.transport) as keepalive,
+            keepalives.silence_monitor.register_socket(socket, context.request.transport) as silence,
+        ):
+            await keepalives.announce_interval(socket)
             async for frame in socket:
+                silence.record_frame()
                 if not limits.admit_message(len(frame.data) if frame.type is WSMsgType.BINARY else 0):
                     description = f"disconnected for sending over {MESSAGES_PER_SECOND} messages per second"
                     context.coordinator.faults.record_fault(principal.subject, description)

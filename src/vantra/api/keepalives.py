@@ -21,6 +21,7 @@ from vantra.agent.websocket import (
     IDLE_PING_PAYLOAD,
     PONG_UNITS_PER_HEARTBEAT,
 )
+from vantra.api.silent_agents import SilenceMonitor
 from vantra.api.tcp_reset import ACKNOWLEDGEMENT_TIMEOUT_SECONDS, reset_if_unacknowledged
 
 INTERVAL_SECONDS = 0.95 * HEARTBEAT_SECONDS
@@ -55,6 +56,7 @@ class KeepaliveSender:
     """Serves `GROUP_COUNT` groups in turn. Urgent connections get further pongs if idle ones get few."""
 
     def __init__(self, interval_seconds: float = INTERVAL_SECONDS) -> None:
+        self.silence_monitor = SilenceMonitor()
         self._step_seconds = interval_seconds / GROUP_COUNT
         self._groups: list[dict[web.WebSocketResponse, Keepalive]] = [{} for _ in range(GROUP_COUNT)]
         self._next_groups = itertools.cycle(self._groups)
@@ -82,6 +84,7 @@ class KeepaliveSender:
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
+            group.create_task(self.silence_monitor.run())
             for is_urgent in (False, True):
                 group.create_task(self._send_pongs(is_urgent))
 
