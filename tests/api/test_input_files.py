@@ -2,6 +2,8 @@
 
 import json
 
+import pytest
+
 from tests.api.sample_map import FLEET
 from tests.api.test_commands import run_command as run_command
 
@@ -38,3 +40,20 @@ async def test_wider_push_needs_a_confirmation(server, run_command, tmp_path):
     assert "raises parameters.setpoint.high from 22 to 220 in loop a; pass --yes" in error
     assert server.coordinator.fleets.version == 1
     assert "Saved fleet version 2" in await run_command("fleet", "apply", "fleet.json", "--yes")
+
+
+@pytest.mark.parametrize(
+    ("arguments", "expected_example"),
+    [
+        (("diagnose", "--tolerance", "heat=0,5"), "without a unit, such as 0.5"),
+        (("diagnose", "--tolerance", "heat=0.5°C"), "without a unit, such as 0.5"),
+        (("sweep", "start", "--measurement-hours", "14:00-22:00"), "as in 14:00/22:00"),
+    ],
+)
+async def test_malformed_option_error_has_an_example(run_command, arguments, expected_example):
+    assert expected_example in await run_command(*arguments, expected_code=2)
+
+
+async def test_horizon_ignores_the_case_of_its_unit(run_command):
+    error = await run_command("diagnose", "--tolerance", "absent=3/8H", "--yes", expected_code=1)
+    assert "channel 'absent' is not in the fleet" in error

@@ -12,6 +12,7 @@ async def test_node_with_an_empty_disk_accepts_a_stop_and_saves_it_later(cluster
     cluster.replace_disk(2)
     cluster.start_nodes(2, worker_count=1)
     await cluster.wait_for_message(2, "Listening")
+    assert "The first start compiles" in cluster.read_log(2).partition("Listening")[0]
     credential = issue_credential(config.read_signing_key(), Role.OPERATOR, "operator")
 
     async def is_saved():

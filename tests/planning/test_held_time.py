@@ -68,3 +68,8 @@ def test_table_has_the_totals_of_rules_and_roles(capsys):
         ["mean", "1.0", "12%", "-", "1.0"],
         ["total", "8.0", "100%", "6.0", "2.0"],
     ]
+
+
+def test_table_of_a_short_sweep_does_not_round_to_zero(capsys):
+    print_held_hours({"mean": {"sender": 0.012, "receiver": 0.03}})
+    assert capsys.readouterr().out.splitlines()[-1].split() == ["total", "0.042", "100%", "0.030", "0.012"]

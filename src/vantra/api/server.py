@@ -313,6 +313,7 @@ def main() -> None:
     except msgspec.DecodeError as error:
         sys.exit(f"error: invalid server settings on stdin: {error}")
     configure_logging(settings.log_level, worker=settings.worker_id)
+    logger.info("Loading the numeric code. The first start compiles it, which can take a few minutes")
     # Compilation holds the GIL, so it would delay leases if it ran while the worker serves.
     if settings.role is not CoordinatorRole.PLANNER:
         _load_kernels(compile_detector, Path(settings.state_directory))

@@ -37,10 +37,14 @@ def _parse_tolerance(text: str, channels: dict[str, set[str]]) -> dict[str, Any]
     is_channel = any(target.strip() in ids for ids in channels.values())
     if ":" not in target or (is_channel and channel not in channels.get(receiver, ())):
         receiver, channel = "", target.strip()
-    number, has_horizon, hours = number.partition("/")
+    number, has_horizon, hours = number.lower().partition("/")
     harm, horizon = _parse_number(number), 3600 * _parse_number(hours.strip().removesuffix("h"))
     if not (channel and 0 < harm < math.inf):
-        raise CommandError(f"--tolerance must be [RECEIVER:]CHANNEL=HARM with HARM above 0, got {text!r}", 2)
+        raise CommandError(
+            "--tolerance must be [RECEIVER:]CHANNEL=HARM, where HARM is a number above 0 "
+            f"without a unit, such as 0.5, got {text!r}",
+            2,
+        )
     if has_horizon and not (hours.strip().endswith("h") and 0 < horizon < math.inf):
         raise CommandError(f"--tolerance must give a horizon in hours above 0, as in 3/8h, got {text!r}", 2)
     tolerance = {"receiver": receiver or None, "channel": channel, "harm": harm}

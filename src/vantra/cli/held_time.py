@@ -16,12 +16,13 @@ def print_held_hours(hours_by_rule: Mapping[str, Mapping[str, float]]) -> None:
         return
     roles = sorted(role_hours, key=lambda role: -role_hours[role])
     entries = sorted(hours_by_rule.items(), key=lambda entry: -sum(entry[1].values()))
+    decimal_count = 1 if total_hours >= 1 else 3
     rows = (
         [
             rule,
-            f"{sum(hours.values()):.1f}",
+            f"{sum(hours.values()):.{decimal_count}f}",
             f"{sum(hours.values()) / total_hours:.0%}",
-            *(f"{hours[role]:.1f}" if role in hours else None for role in roles),
+            *(f"{hours[role]:.{decimal_count}f}" if role in hours else None for role in roles),
         ]
         for rule, hours in [*entries, ("total", role_hours)]
     )

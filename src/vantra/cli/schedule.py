@@ -126,7 +126,9 @@ def parse_measurement_hours(texts: list[str]) -> list[dict[str, str]]:
         return []
     if invalid_texts := [text for text in texts if text.count("/") != 1]:
         raise CommandError(
-            f"--measurement-hours must be START/END or only 'any', got {invalid_texts[0]!r}", 2
+            "--measurement-hours must be START/END, as in 14:00/22:00, or only 'any', "
+            f"got {invalid_texts[0]!r}",
+            2,
         )
     return [dict(zip(("start", "end"), text.split("/"), strict=True)) for text in texts]
 

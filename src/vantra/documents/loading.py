@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 from collections import Counter
 from collections.abc import Callable, Iterator
 from typing import TypeVar
@@ -17,6 +18,14 @@ MAX_DOCUMENT_BYTES = 512 * 2**20
 MAX_YAML_BYTES = 160 * 2**20  # Its parser needs several times the memory and the time of JSON's.
 EXCERPT_RADIUS = 40
 MIN_DIRECT_BYTES = 2**16
+
+# Common causes of a syntax error, which the parsers' messages do not name.
+_SYNTAX_HINTS = {
+    re.compile(r"^ *\t"): "is indented with a tab: use spaces",
+    re.compile(r"(^[ -]*|:)\xa0"): "has a no-break space: use an ordinary space",
+    re.compile(r"^\s*```"): "is a Markdown fence: remove it",
+    re.compile(r"^\s*//"): "starts with //: only YAML has comments, and they start with #",
+}
 
 _Record = TypeVar("_Record", bound=msgspec.Struct)
 
@@ -86,7 +95,8 @@ def parse_document(
         raise DocumentError(f"the string {format_value(error.object)} has an unpaired surrogate") from None
     except DocumentSyntaxError as error:
         position = _describe_position(text, error.index, has_secrets)
-        raise DocumentError(f"invalid {error.format_name} at {position}: {error}") from None
+        hint = _find_syntax_hint(text, error.index, error.format_name)
+        raise DocumentError(f"invalid {error.format_name} at {position}: {error}{hint}") from None
 
 
 def _decode_canonical_json(data: bytes, record_type: type[_Record]) -> _Record | None:
@@ -109,6 +119,19 @@ def _describe_position(text: str, index: int, has_secrets: bool) -> str:
     if has_secrets:  # Only invisible characters, such as a tab or a no-break space.
         excerpt = "".join(character for character in excerpt.rstrip("\r") if not character.isprintable())
     return f"{position}, near {format_value(excerpt)}" if excerpt else position
+
+
+def _find_syntax_hint(text: str, index: int, format_name: str) -> str:
+    """Search the line of `index` and the two before it, because a parser can notice an error late."""
+    line_number, end = text.count("\n", 0, index) + 1, text.find("\n", index)
+    lines = text[: end if end >= 0 else None].rsplit("\n", 3)[-3:]
+    for distance, line in enumerate(reversed(lines)):
+        if format_name == "JSON":  # JSON allows tabs.
+            line = line.replace("\t", " ")
+        for pattern, hint in _SYNTAX_HINTS.items():
+            if pattern.search(line):
+                return f"; line {line_number - distance} {hint}"
+    return ""
 
 
 def _parse_text(text: str) -> Document:
