@@ -195,6 +195,24 @@ def test_agents_of_a_lost_node_go_to_the_other_nodes_of_their_partitions_and_ret
     run_ring(crash_node)
 
 
+def test_worker_with_many_sessions_delays_the_moves_to_a_returned_node(monkeypatch):
+    async def restart_node(deployment):
+        await wait_for_routes(deployment)
+        node, moves = deployment.nodes[-1], count_moves(deployment)
+        interval_count = session_moves.SESSIONS_PER_SETTLING_INTERVAL
+        monkeypatch.setattr(session_moves, "SESSIONS_PER_SETTLING_INTERVAL", 0.1)
+        node.kill_process()
+        deployment.network.detect_failures()
+        await asyncio.sleep(60)
+        node.start_process()
+        await asyncio.sleep(3600)
+        assert list_misrouted_loops(deployment) and not moves
+        monkeypatch.setattr(session_moves, "SESSIONS_PER_SETTLING_INTERVAL", interval_count)
+        await wait_for_routes(deployment)
+
+    run_ring(restart_node)
+
+
 def test_agent_that_cannot_reach_its_node_is_sent_there_once():
     async def block_links(deployment):
         moves, name = count_moves(deployment), deployment.nodes[-1].id

@@ -22,6 +22,9 @@ LAG_PAUSE_FACTOR = 5
 MAX_LAG_PAUSE_SECONDS = 0.25
 # A younger session may have come from a failed node that still counts as live, and must not be sent back.
 MIN_SESSION_HEARTBEATS = 30
+# On another node of its route, it waits that long for each this many sessions of its worker. Otherwise
+# thousands would return to an overloaded node every few seconds, and every worker applies each move.
+SESSIONS_PER_SETTLING_INTERVAL = 250
 # A search takes about 20 µs for each session, so this bounds it to 2% of the worker's time.
 SEARCH_SECONDS_PER_SESSION = 0.001
 SESSIONS_PER_TURN = 256
@@ -132,6 +135,8 @@ class SessionMover:
 
     def _is_settled(self, session: Session) -> bool:
         seconds = MIN_SESSION_HEARTBEATS * self._services.timing.heartbeat_seconds
+        if session.loop and self._services.router.is_on_route(session.loop, session.hello):
+            seconds *= max(self._count_sessions() / SESSIONS_PER_SETTLING_INTERVAL, 1)
         return asyncio.get_running_loop().time() - session.started_at >= seconds
 
     async def _move_if_resting(self, session: Session, is_local: bool = False) -> None:

@@ -81,6 +81,9 @@ class AgentRouter(Observable[[]]):
     def is_misrouted(self, loop: Loop, hello: Hello) -> bool:
         return self.list_nodes(loop, hello)[:1] not in ([], [self._peers.node_name])
 
+    def is_on_route(self, loop: Loop, hello: Hello) -> bool:
+        return self._peers.node_name in self.list_nodes(loop, hello)
+
     def build_local_route(self, loop: Loop, hello: Hello) -> tuple[int, ...]:
         """Return a route that leads back to this node, where the kernel chooses a worker anew."""
         return (self._endpoint_ids[self._peers.node_name], *self.build_route(loop, hello))
