@@ -130,6 +130,7 @@ async def open_worker(
         if is_serving:
             jobs += [
                 services.pauses.run,
+                services.group_health.wait_for_first_votes,
                 services.coordinator.reconciler.restore_bundles,
                 services.peer_revocations.run,
             ]
@@ -161,6 +162,7 @@ def _serve_port(
 
 def _create_server_context(tls: TlsFiles) -> ssl.SSLContext:
     context = tls.create_context(ssl.Purpose.CLIENT_AUTH)
+    context.num_tickets = 0  # Agents resume no TLS session, and tickets take a sixth of a handshake.
     # Handshakes limit the failover of agents. A key exchange on a larger curve than the certificates' takes
     # five times as long. From OpenSSL 3.5 on, the default includes post-quantum groups, so it stays.
     if ssl.OPENSSL_VERSION_INFO < (3, 5):
