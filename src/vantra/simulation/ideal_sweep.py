@@ -187,6 +187,11 @@ class IdealSweep:
                 for x in range(math.ceil((start - origin) / step), math.ceil((end - origin) / step))
             ]
 
+        def record_trial(time: float) -> None:
+            log.times.append(time)
+            for name, value in self.plant.read_parameters(loop_id, time).items():
+                log.positions[name].append(compute_position(loop.parameters[name], value))
+
         def record_trials(times: Sequence[float], _: float) -> None:
             log.times.extend(times)
             for name, values in self.plant.read_parameter_series(loop_id, times).items():
@@ -196,9 +201,12 @@ class IdealSweep:
         starts = list_trial_starts(origin, self.time, hold.start if hold else end)
         starts += [hold.start, *list_trial_starts(hold.end, hold.end, end)] if hold else []
         times = [time + 1e-6 for time in starts]
-        # Nothing writes to a loop without a hold, so one read serves all of its trials.
-        batches = [[time] for time in times] if hold else [times] * bool(times)
-        events += ((batch[0], partial(record_trials, batch)) for batch in batches)
+        # Nothing writes to a loop without a hold, so one read serves all of its trials. A plant that replaces
+        # the simulator's may draw its trials as time passes, and cannot be read ahead.
+        if times and not hold and isinstance(self.plant, Plant):
+            events.append((times[0], partial(record_trials, times)))
+        else:
+            events += ((time, record_trial) for time in times)
         return log
 
     def _schedule_experiment(self, experiment: Experiment, hold: Observation, events: list[_Event]) -> Lease:
