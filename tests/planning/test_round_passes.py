@@ -59,8 +59,8 @@ def test_pass_takes_less_held_time_for_each_confirmation_than_trains(sweep):
     assert costs[0] < 0.75 * costs[1]
 
 
-@pytest.mark.parametrize("fields", [{"void_fraction": 0.1}, {"hazard_per_second": 1e-3}, {"held_limit": 8}])
-def test_faults_and_a_held_limit_keep_the_trains(sweep, fields):
+@pytest.mark.parametrize("fields", [{"void_fraction": 0.1}, {"hazard_per_second": 1e-3}])
+def test_faults_keep_the_trains(sweep, fields):
     plan, slots = plan_round(sweep, **fields)
     assert not slots and any(x.train for x in plan.experiments)
 
@@ -68,6 +68,20 @@ def test_faults_and_a_held_limit_keep_the_trains(sweep, fields):
 @pytest.mark.parametrize(("fraction", "has_slots"), [(0.1, True), (0.2, False)])
 def test_moderate_late_grants_keep_the_passes(sweep, fraction, has_slots):
     assert bool(plan_round(sweep, void_fraction=fraction, late_grant_fraction=fraction)[1]) == has_slots
+
+
+def test_pass_above_the_held_limit_holds_that_many_loops_and_names_all_others_as_relays():
+    sweep = IdealSweep(build_dense_scenario(), 0)
+    first = plan_first_pass(sweep)
+    plan, slots = plan_round(sweep, held_limit=8, round_id=first.id, earliest_start=first.start)
+    [design] = {x.slots for x in slots}
+    held = {x.loop for x in plan.holds if x.start < design.start and design.end < x.end}
+    assert len(held) == 8
+    sweep.analyze_holds(sweep.execute_round(plan))
+    pairs = [(y.sender, x.loop) for x in plan.holds for y in slots if y.id in x.confirmations]
+    verdicts = [x for pair, x in sweep.run_rounds(0).items() if pair in pairs and x.coupled]
+    assert len(verdicts) >= 4
+    assert all(set(x.unheld_loops) == set(LOOP_IDS) - held for x in verdicts)
 
 
 def test_pass_fits_the_false_alarm_balance(sweep):

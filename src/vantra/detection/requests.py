@@ -62,6 +62,7 @@ STALLED_EXPERIMENT_COUNT = 2 * MAX_AWAITED_COUNT
 SETTLING_TIME_CONSTANTS = 1.5
 MAX_SIZING_COUNT = 3  # Trains after a confirmation.
 MAX_UNCONFIRMED_SPREAD_COUNT = 2  # Senders that hold for a channel because they seem to raise its spread.
+MAX_SHARING_SENDER_COUNT = 2  # Whose retests share the holds of all loops with a refuted sender's looks.
 LATE_READING_COUNT = 2  # After the expected fall of a response with its own shape.
 # A channel's first looks follow a washout if they fit this many holds, and it is below this fraction of each.
 MAX_SHORT_PASS_HOLD_COUNT, MAX_FIRST_WASHOUT_FRACTION = 4, 0.6
@@ -306,7 +307,25 @@ def _request_step_test(channel: ChannelState, step: Suspect) -> Table:
     return requests
 
 
-def _list_neighbors(ledger: Ledger, channel: ChannelState, index: int, has_step_test: bool) -> Table:
+def _list_refuted_senders(ledger: Ledger, channel: ChannelState) -> list[int]:
+    """Return the open senders whose responses trains keep refuting, and that other loops may relay."""
+    refuted = channel.list_refuted_senders()
+    return [x for x in refuted if ledger.is_open[x] and not ledger.pairs[x].is_confirmed]
+
+
+def _list_deferred_senders(
+    ledger: Ledger, channel: ChannelState, is_screened: NDArray[np.bool_]
+) -> list[int]:
+    """Return the refuted senders whose looks wait, or all loops would hold for the other retests too."""
+    if not (refuted := _list_refuted_senders(ledger, channel)):
+        return []
+    tests = channel.tests[is_screened]
+    retested = set(tests["sender"][np.isfinite(tests["error"]) & (tests["deficit"] > 0)].tolist())
+    others = [x for x in retested.difference(refuted) if not ledger.pairs[x].required_windows]
+    return refuted if len(others) > MAX_SHARING_SENDER_COUNT else []
+
+
+def _list_neighbors(ledger: Ledger, channel: ChannelState, index: int, needs_all_held: bool) -> Table:
     model, resources = channel.model, ledger.loop.get_channel_resources(channel.configuration)
     rows = np.zeros(len(ledger.pairs), demand.NEIGHBOR_DTYPE)
     rows["sender"], rows["channel"] = np.arange(len(rows)), index
@@ -314,12 +333,9 @@ def _list_neighbors(ledger: Ledger, channel: ChannelState, index: int, has_step_
     # The members of one resource hold together as its receivers, which usually calibrates their channels.
     is_uncalibrated = not channel.is_calibrated and (len(resources) > 1 or len(model.segments) > 0)
     is_exposed = channel.is_calibrated and is_survey_due(channel)
-    # A response that trains keep refuting may be one that other loops relay.
-    refuted = channel.list_refuted_senders()
-    may_be_relayed = any(ledger.is_open[x] and not ledger.pairs[x].is_confirmed for x in refuted)
     # The pulses that size a misdescribed response are no train, so nobody else would hold for them.
     relayed = (x for x in model.neighbors if ledger.is_open[x] and ledger.pairs[x].needs_held_relays)
-    may_be_relayed |= has_step_test or any(map(channel.is_misdescribed, relayed))
+    may_be_relayed = needs_all_held or any(map(channel.is_misdescribed, relayed))
     if is_uncalibrated or is_exposed or model.noise.is_unexplained or may_be_relayed:
         members = {x for resource in resources for x in ledger.topology.senders_by_resource[resource]}
         for sender, pair in enumerate(ledger.pairs):
@@ -466,6 +482,8 @@ def build_payload(ledger: Ledger) -> bytes:
             is_screened &= ~is_reminder | mark_members(channel.tests["sender"], doubtful)
         if steps:  # A step test must be its sender's first pulse in a hold.
             is_screened &= ~mark_members(channel.tests["sender"], list(steps))
+        if deferred := _list_deferred_senders(ledger, channel, is_screened):
+            is_screened &= ~mark_members(channel.tests["sender"], deferred)
         channel_steps = {sender: x for sender, x in steps.items() if x.channel == index}
         if not (is_screened.any() or trains[index] or channel_steps):
             continue
@@ -491,7 +509,8 @@ def build_payload(ledger: Ledger) -> bytes:
             requests.append(
                 np.array([_request_train(ledger, x) for x in trains[index]], demand.REQUEST_DTYPE)
             )
-        neighbors.append(_list_neighbors(ledger, channel, index, bool(channel_steps)))
+        needs_all_held = bool(channel_steps or (not deferred and _list_refuted_senders(ledger, channel)))
+        neighbors.append(_list_neighbors(ledger, channel, index, needs_all_held))
         # A train pushes half of the time, and needs about as large a deflection as a first look.
         train_deficit = (
             2 * len(trains[index]) * compute_first_deficit(1 - ledger.settings.detection_probability)

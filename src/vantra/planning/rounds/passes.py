@@ -1,8 +1,8 @@
 """Replace the trains of a resource by interleaved passes, where those are shorter.
 
 A train needs idle cells of its own to rank its pulses against. A pass pushes each suspect's probe once,
-and ranks all of them against the same shams. All members of the resource hold for it.
-Durations are in cells. See journal/interleaved-passes.md.
+and ranks all of them against the same shams. All members of the resource hold for it, or those of the
+round's `train_cohort`. Durations are in cells. See journal/interleaved-passes.md.
 """
 
 import functools
@@ -106,7 +106,8 @@ def _list_candidates(
     return {
         resource: _Candidates(*columns).select_rows(np.array(rows))
         for resource, rows in by_resource.items()
-        if len(rows) >= MIN_SLOT_COUNT and fleet.member_counts[resource] <= fleet.held_limit
+        if len(rows) >= MIN_SLOT_COUNT
+        if fleet.member_counts[resource] <= fleet.held_limit or demand.is_train_member is not None
     }
 
 
