@@ -264,6 +264,30 @@ def test_owner_that_ignores_its_record_is_replaced(monkeypatch, saving_hosts):
     run_script(RING, script)
 
 
+def test_owner_whose_plan_never_ends_is_replaced(saving_hosts):
+    stalled_hosts = []
+
+    def stall_first_planner(host):
+        run_blocking = host.coordinator.run_blocking
+
+        async def run_or_stall(function, *arguments):
+            if getattr(function, "__name__", "") == "plan_round" and stalled_hosts in ([], [host.id]):
+                stalled_hosts[:] = [host.id]
+                await asyncio.Event().wait()
+            return await run_blocking(function, *arguments)
+
+        host.coordinator.run_blocking = run_or_stall
+
+    async def script(deployment):
+        for host in deployment.nodes:
+            stall_first_planner(host)
+        sweep = await deployment.wait_for_sweep(await deployment.start_sweep(), DAY)
+        assert (sweep.outcome, sweep.progress.undecided_count) == ("completed", 0)
+        assert stalled_hosts[0] not in saving_hosts
+
+    run_script(RING, script)
+
+
 def test_pause_and_cancellation_stop_the_owners():
     async def script(deployment):
         sweep = await deployment.start_sweep()

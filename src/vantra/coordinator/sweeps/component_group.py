@@ -4,6 +4,7 @@ import asyncio
 from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager
+from typing import Any
 
 from vantra.coordinator.fleet_registry import FleetVersion
 from vantra.coordinator.round_feed import ActiveRound
@@ -14,7 +15,7 @@ from vantra.coordinator.sweeps.component_runner import ComponentRunner
 from vantra.coordinator.sweeps.context import ClusterState
 from vantra.coordinator.sweeps.runner_factory import RunnerFactory
 from vantra.coordinator.sweeps.work import PairWork
-from vantra.coordinator.tasks import limit_calls, wait_for_event
+from vantra.coordinator.tasks import Result, limit_calls, wait_for_event
 from vantra.planning.sweeps.ledger import RoundUsage
 from vantra.planning.sweeps.partitions import Partition, split_partitions
 
@@ -22,6 +23,10 @@ from vantra.planning.sweeps.partitions import Partition, split_partitions
 MAX_SPLIT_FRACTION = 0.1
 # A second thread runs while the first is in a compiled kernel. Eight delay a heartbeat by seconds.
 PLANNING_THREAD_COUNT = 2
+
+
+class PlanningTimeoutError(Exception):
+    """The thread of the computation may still run."""
 
 
 def _share_receivers(first: Partition, second: Partition) -> bool:
@@ -44,7 +49,21 @@ class ComponentGroup:
         self._has_changed = asyncio.Event()
         self._has_idle_component = asyncio.Event()
         self._split_seconds = 0.0  # Event-loop time, for the last version.
-        self.run_planning = limit_calls(lambda *x: cluster.run_blocking(*x), PLANNING_THREAD_COUNT)
+        self.run_planning = limit_calls(self._run_with_timeout, PLANNING_THREAD_COUNT)
+        self.planning_timeout_seconds: float | None = (
+            None  # Event-loop time, for each call of `run_planning`.
+        )
+
+    async def _run_with_timeout(self, function: Callable[..., Result], /, *arguments: Any) -> Result:
+        try:
+            async with asyncio.timeout(self.planning_timeout_seconds) as timeout:
+                return await self._cluster.run_blocking(function, *arguments)
+        except TimeoutError as error:
+            if not timeout.expired():
+                raise
+            raise PlanningTimeoutError(
+                f"{function!r} exceeded planning_timeout_seconds={self.planning_timeout_seconds}"
+            ) from error
 
     def list_fleet_versions(self) -> list[int]:
         return [runner.fleet.version for runner in self._runners.values()]

@@ -6,6 +6,7 @@ cut off changes nothing once its partitions have moved, and it needs no leader u
 """
 
 import asyncio
+import logging
 import random
 from collections.abc import Callable, Collection, Mapping
 from contextlib import aclosing
@@ -14,7 +15,7 @@ from msgspec.structs import replace
 
 from vantra.coordinator.membership.election import TIMELINE_KEY
 from vantra.coordinator.sweeps.absences import LoopAbsences
-from vantra.coordinator.sweeps.component_group import ComponentGroup
+from vantra.coordinator.sweeps.component_group import ComponentGroup, PlanningTimeoutError
 from vantra.coordinator.sweeps.context import ClusterState, SweepContext, run_until_first_returns
 from vantra.coordinator.sweeps.owner_progress import OwnerProgress
 from vantra.coordinator.sweeps.receivers import SweepReceivers
@@ -34,9 +35,14 @@ from vantra.store.owners import OWNER_CODEC, OwnerRecord, OwnerRepository, Owner
 from vantra.store.partitions import load_partitions
 from vantra.store.sweeps import OWNER_PREFIX, require_commit
 
+logger = logging.getLogger(__name__)
+
 # Event-loop seconds between checks of the fleet changes for which a plan waits; the interval doubles.
 MIN_CHECK_SECONDS = 0.25
 MAX_CHECK_SECONDS = 8.0
+# For one computation of a plan. It takes about 1 ms for each loop, and a partition may have the whole fleet.
+MIN_PLANNING_TIMEOUT_SECONDS = 600.0
+PLANNING_TIMEOUT_SECONDS_PER_LOOP = 0.01
 
 
 async def own_partitions(cluster: ClusterState, rng: random.Random) -> None:
@@ -127,13 +133,23 @@ class PartitionOwner:
         receivers = SweepReceivers(
             cluster, fence, self._rounds.false_alarms, self._lag_totals, loads_all=False
         )
-        await run_until_first_returns(
-            wait_for_record(),
-            wait_for_change(cluster, control_guard),
-            receivers.run(),
-            self._follow_fleet(context, receivers),
-            self._run_sweep(context, sweep, record, status, receivers),
+        self._components.planning_timeout_seconds = max(
+            MIN_PLANNING_TIMEOUT_SECONDS, PLANNING_TIMEOUT_SECONDS_PER_LOOP * len(fleet.topology.loops)
         )
+        try:
+            await run_until_first_returns(
+                wait_for_record(),
+                wait_for_change(cluster, control_guard),
+                receivers.run(),
+                self._follow_fleet(context, receivers),
+                self._run_sweep(context, sweep, record, status, receivers),
+            )
+        except* PlanningTimeoutError:
+            # The leader replaces an owner whose status does not acknowledge its record.
+            logger.warning("Giving up the partitions %r of sweep %d", record.numbers, sweep.id, exc_info=True)
+            status = replace(self._publisher.status if self._publisher else status, record_revision=0)
+            await OwnerRepository(cluster.store).save_status(cluster.election.node, status, compares)
+            await wait_for_record()
 
     async def _follow_fleet(self, context: SweepContext, receivers: SweepReceivers) -> None:
         fleets = self._cluster.fleets
