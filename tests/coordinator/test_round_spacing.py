@@ -4,8 +4,12 @@ import asyncio
 from itertools import pairwise
 
 import pytest
+from msgspec.structs import replace
 
+from tests.coordinator.sweep_harness import DAY, HOUR
 from tests.coordinator.test_partitions import build_bridge, run_script
+from vantra.coordinator.sweeps import round_writer
+from vantra.coordinator.sweeps.receivers import SweepReceivers
 from vantra.coordinator.sweeps.round_writer import RoundWriter
 from vantra.planning.sweeps import round_spacing
 from vantra.planning.sweeps.ledger import (
@@ -73,6 +77,29 @@ def test_small_rounds_are_not_delayed():
 def test_round_is_not_delayed_past_its_latest_end(monkeypatch):
     monkeypatch.setattr(round_spacing, "MIN_SPACED_HOLD_COUNT", 1)
     assert save_rounds_together(max_delay_seconds=0) == [0, 0, 0]
+
+
+def test_round_is_not_delayed_past_the_time_of_day_of_a_pair(monkeypatch):
+    select_open_demands, windows = SweepReceivers.select_open_demands, []
+
+    def require_window(receivers, topology):
+        demands = select_open_demands(receivers, topology)
+        return {
+            x: replace(y, required_windows=dict.fromkeys(topology.list_senders(x), tuple(windows)))
+            for x, y in demands.items()
+        }
+
+    async def script(deployment):
+        await asyncio.sleep(HOUR)
+        now = deployment.nodes[0].coordinator.service_clock.get_time()
+        windows.append((int(now % DAY), int(now % DAY + HOUR)))
+        await deployment.start_sweep()
+        await asyncio.sleep(HOUR)
+        assert [x for x in deployment.actuations if x.token is not None]
+
+    monkeypatch.setattr(SweepReceivers, "select_open_demands", require_window)
+    monkeypatch.setattr(round_writer, "find_start_delay", lambda *_: 3 * HOUR)
+    run_script([build_bridge(x, "feed") for x in "ab"], script)
 
 
 def test_late_grants_are_forgotten_after_later_experiments():

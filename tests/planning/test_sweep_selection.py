@@ -43,6 +43,7 @@ def test_pair_waits_for_its_time_of_day(interval_hours, expected_hour):
     is_due = expected_hour == interval_hours[0][0]
     assert all_pairs - list_requested_pairs(topology, due.demands) == (set() if is_due else {"ab"})
     assert due.next_start == (math.inf if is_due else 100 * DAY + expected_hour * HOUR)
+    assert due.latest_start == pytest.approx(100 * DAY + 24 * HOUR + 600 if is_due else math.inf, abs=1)
     assert due.demands["b"].carried_senders == ((0,) if is_due else ())
     assert due.unreachable_senders == ({"b": ["a"]} if expected_hour == math.inf else {})
 

@@ -78,14 +78,15 @@ class ComponentTiming:
         start = max(window[0], self._find_earliest_start())
         yield from iterate_active_intervals(self.context.calendar, start, start + WEEK_SECONDS + DAY_SECONDS)
 
+    def is_next_day_early_enough(self, end_seconds: float | None) -> bool:
+        """`end_seconds` is the active time at which the pairs without a window are expected to be decided."""
+        return (end_seconds or 0.0) > self.publisher.compute_active_seconds() + DAY_SECONDS
+
     def shorten_window(
         self, window: tuple[float, float], awaited_time: float, end_seconds: float | None
     ) -> tuple[float, float]:
-        """Let a round and its rest end soon after `awaited_time`, unless the next day is early enough.
-
-        `end_seconds` is the active time at which the other pairs are expected to be decided.
-        """
-        if (end_seconds or 0.0) > self.publisher.compute_active_seconds() + DAY_SECONDS:
+        """Let a round and its rest end soon after `awaited_time`, unless the next day is early enough."""
+        if self.is_next_day_early_enough(end_seconds):
             return window
         end = awaited_time + WINDOW_MARGIN_SECONDS - self.component.topology.settings.min_rest_seconds
         return window[0], min(window[1], end)
