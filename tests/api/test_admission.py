@@ -245,7 +245,8 @@ async def test_cancelled_waiter_returns_its_slot():
     await read_once()
 
 
-async def test_connections_are_accepted_in_bursts_at_a_limited_rate():
+@pytest.mark.parametrize(("node_count", "slowdown"), [(1, 1), (24, 4)])
+async def test_connections_are_accepted_in_bursts_at_a_limited_rate(node_count, slowdown):
     event_loop, accepted_times = asyncio.get_running_loop(), []
 
     class RecordingProtocol(asyncio.Protocol):
@@ -258,7 +259,9 @@ async def test_connections_are_accepted_in_bursts_at_a_limited_rate():
         for _ in range(60):
             resources.enter_context(socket.create_connection(server.getsockname()))
         started_at = event_loop.time()
-        task = asyncio.create_task(listener.accept_connections(server, RecordingProtocol, None))
+        task = asyncio.create_task(
+            listener.accept_connections(server, RecordingProtocol, None, count_nodes=lambda: node_count)
+        )
         for _ in range(4):
             await asyncio.sleep(0)
         first_turn_count = len(accepted_times)
@@ -266,7 +269,7 @@ async def test_connections_are_accepted_in_bursts_at_a_limited_rate():
         task.cancel()
         await asyncio.wait([task])
     assert first_turn_count >= listener.BURST_HANDSHAKE_COUNT
-    assert accepted_times[-1] - started_at > 45 / listener.HANDSHAKES_PER_SECOND
+    assert accepted_times[-1] - started_at > 45 * slowdown / listener.HANDSHAKES_PER_SECOND
 
 
 @pytest.mark.parametrize(

@@ -22,6 +22,9 @@ logger = logging.getLogger(__name__)
 
 LISTEN_BACKLOG = 4096
 HANDSHAKES_PER_SECOND = 250
+# Every worker applies the presence of every new session. So in a larger cluster, all nodes together keep the
+# rate of this many. Otherwise that work would delay their heartbeats and pongs, and end further sessions.
+FULL_RATE_NODE_COUNT = 6
 # In one turn of the event loop. With one, a busy worker falls far below the rate; with 25, grants come late.
 BURST_HANDSHAKE_COUNT = 4
 # A small fleet has too few agents for a long queue. So its worker keeps the rate in turns of up to 0.1 s.
@@ -65,6 +68,7 @@ async def accept_connections(
     create_protocol: Callable[[], asyncio.Protocol],
     context: ssl.SSLContext | None,
     has_few_connections: Callable[[], bool] = lambda: False,
+    count_nodes: Callable[[], int] = lambda: 1,
 ) -> None:
     event_loop, handshakes = asyncio.get_running_loop(), RequestTasks()
 
@@ -94,8 +98,9 @@ async def accept_connections(
             else:
                 handshakes.start_task(complete_handshake(connection))
             now = event_loop.time()
-            due_time = max(due_time, now - burst_count / HANDSHAKES_PER_SECOND)
-            due_time += (CLOSE_COST if is_refused else 1) / HANDSHAKES_PER_SECOND
+            rate = HANDSHAKES_PER_SECOND * min(1.0, FULL_RATE_NODE_COUNT / count_nodes())
+            due_time = max(due_time, now - burst_count / rate)
+            due_time += CLOSE_COST / HANDSHAKES_PER_SECOND if is_refused else 1 / rate
             if due_time > now:
                 await asyncio.sleep(due_time - now)
                 burst_count = MAX_BURST_HANDSHAKE_COUNT if has_few_connections() else BURST_HANDSHAKE_COUNT

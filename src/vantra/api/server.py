@@ -143,18 +143,25 @@ async def open_worker(
         cleanup.push_async_callback(runner.cleanup)
         cleanup.callback(services.access.close_connections)
         if is_serving and runner.server:
-            _serve_port(settings, runner.server, services.keepalives, cleanup)
+            _serve_port(settings, runner.server, services, cleanup)
         yield services
 
 
 def _serve_port(
-    settings: ServerSettings, server: web.Server, keepalives: KeepaliveSender, resources: AsyncExitStack
+    settings: ServerSettings, server: web.Server, services: Services, resources: AsyncExitStack
 ) -> None:
     context = _create_server_context(settings.tls) if settings.tls else None
     tasks = RequestTasks()
     for listener in open_listeners(settings.host, settings.port):
         resources.enter_context(listener)
-        accept = partial(accept_connections, listener, server, context, keepalives.has_few_connections)
+        accept = partial(
+            accept_connections,
+            listener,
+            server,
+            context,
+            services.keepalives.has_few_connections,
+            lambda: len(services.coordinator.peers.node_names),
+        )
         tasks.start_task(supervise_job(accept))
     resources.push_async_callback(tasks.close)
     logger.info("Listening", extra={"host": settings.host, "port": settings.port})
