@@ -55,7 +55,7 @@ def draw_requests(scenario: Scenario, first: SimulationResult, seed: int) -> lis
             for x in rng.sample(senders, min(2, len(senders)))
         ),
         ("diagnosis of 6 senders", DiagnosisRequest(tuple(rng.sample(senders, min(6, len(senders)))))),
-        ("investigation", InvestigationRequest(rng.choice(loops).id)),
+        *(("investigation", InvestigationRequest(x.id)) for x in rng.sample(loops, 3)),
         ("second sweep", None),
     ]
 
@@ -71,7 +71,7 @@ async def compare_investigation(
         await asyncio.sleep(300)
         result = await deployment.retry_request(lambda node: node.investigations.get_investigation(1))
     held_hours, hours = plan.no_cause_held_loop_hours, plan.no_cause_hours
-    if result.outcome is Outcome.CAUSE_FOUND:
+    if result.outcome in (Outcome.CAUSE_FOUND, Outcome.UNCONFIRMED):
         held_hours, hours = plan.cause_held_loop_hours, plan.cause_hours
     real_hours = (result.finished_at - result.started_at) / 3600
     return Comparison(
@@ -163,7 +163,7 @@ def main() -> None:
         comparisons = [x for fleet_comparisons in results for x in fleet_comparisons]
     for kind in dict.fromkeys(x.kind for x in comparisons):
         print_summary(kind, [x for x in comparisons if x.kind == kind])
-    print_summary("all", comparisons)
+    print_summary("all but investigations", [x for x in comparisons if x.kind != "investigation"])
 
 
 if __name__ == "__main__":

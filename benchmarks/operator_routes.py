@@ -1,6 +1,7 @@
-"""Times the routes for costs, estimates, investigations and dashboards, on one node with real etcd.
+"""Times the routes and commands for costs, estimates, investigations and dashboards.
 
-The map, a week of holds and the findings are synthetic, and one agent is connected.
+It uses one node with real etcd. The map, a week of holds and the findings are synthetic, and one agent is
+connected. The map has no evidence, so a retest starts without noise levels, and a diagnosis has no targets.
 
     python -m benchmarks.operator_routes --loops 40000
 """
@@ -17,7 +18,7 @@ from pathlib import Path
 import uvloop
 from msgspec.structs import replace
 
-from benchmarks.api_reads import generate_verdict, save_map
+from benchmarks.api_reads import generate_verdict, save_map, time_command
 from vantra import AsyncAgent
 from vantra.api.client import ApiClient
 from vantra.api.credentials import Role
@@ -111,6 +112,9 @@ async def measure_routes(cluster, client, topology):
     await time_read("/v1/sweeps/budgets")
     await time_read("/v1/findings")
     await time_read("/v1/findings", loop=receiver)
+    await time_read("/v1/export", findings="true", format="csv")
+    await time_read("/v1/screening")
+    await time_read("/v1/sweeps")
     await time_read("/metrics/loops", loop=receiver)
     await time_read("/metrics/loops", shard_count=len(topology.loops) // 1800 + 1)
     async with AsyncAgent(
@@ -126,6 +130,21 @@ async def measure_routes(cluster, client, topology):
         await time_post("", "/v1/investigations", {"loop": receiver})
         await time_read("/v1/investigation", id=1)
         await time_read("/v1/investigations")
+        for command in (
+            "costs",
+            "costs --by-owner",
+            "findings",
+            "export --findings",
+            "investigation list",
+            "investigation show 1",
+            "investigation cancel 1",
+            f"investigate {receiver} --dry-run",
+            f"sweep retest --pair {sender}:{receiver} --dry-run",
+            f"diagnose {sender} --dry-run",
+            "sweep start --dry-run",
+            "sweep list",
+        ):
+            await time_command(cluster, *command.split())
 
 
 async def run_benchmark(directory, loop_count):

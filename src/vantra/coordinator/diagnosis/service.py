@@ -71,6 +71,12 @@ def _approximate_channels(
     }
 
 
+def _require_senders(request: DiagnosisRequest, senders: Collection[str]) -> None:
+    if not senders:
+        condition = " and no current diagnosis" if request.is_incremental else ""
+        raise ConflictError(f"nothing to diagnose: no harmful coupling has a current verdict{condition}")
+
+
 class DiagnosisService:
     """Raises `ValueError` for invalid input, `LookupError` for an unknown id, and `ConflictError`."""
 
@@ -98,11 +104,13 @@ class DiagnosisService:
         couplings = await self._validate_request(request)
         topology = couplings.fleet.topology
         cases = await self.load_cases(couplings, request, math.inf, MAX_ESTIMATE_RECEIVERS)
+        _require_senders(request, cases)
         amplitudes = {x.loop: x.amplitude for x in await self._amplitudes.list_amplitudes(topology)}
         return topology, list(cases.values()), amplitudes
 
     async def start_diagnosis(self, request: DiagnosisRequest, actor: str = "") -> Sweep:
-        await self._validate_request(request)
+        selected, _ = await self._select_verdicts(await self._validate_request(request), request)
+        _require_senders(request, selected)
         return await self._sweeps.start_diagnosis(request, actor)
 
     async def get_diagnosis(self, sender: str) -> DiagnosisView:
@@ -262,7 +270,7 @@ class DiagnosisService:
                     couplings.rows[x.receiver],
                     get_channels(x.receiver),
                     select_tolerances(couplings.fleet, tolerances, x.receiver),
-                    shares.count_senders(sender, x.receiver),
+                    shares.count_senders(sender, x.receiver) if tolerances else None,
                 )
             ]
             return Case(topology.loops[sender], verdicts, targets, tolerances)
@@ -285,9 +293,6 @@ class DiagnosisService:
     async def _validate_request(self, request: DiagnosisRequest) -> Couplings:
         couplings = await self.load_couplings()
         await self._run_blocking(couplings.validate_request, request)
-        if not (await self._select_verdicts(couplings, request))[0]:
-            condition = " and no current diagnosis" if request.is_incremental else ""
-            raise ConflictError(f"nothing to diagnose: no harmful coupling has a current verdict{condition}")
         return couplings
 
     async def _load_channels(

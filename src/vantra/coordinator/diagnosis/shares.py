@@ -6,6 +6,7 @@ not shared.
 """
 
 from collections.abc import Iterable, Mapping, Sequence
+from functools import cached_property
 
 import numpy as np
 from msgspec.structs import replace
@@ -45,7 +46,7 @@ class ToleranceShares:
     def list_tolerances(self, sender: str, receivers: Iterable[str]) -> list[DatedTolerance]:
         """Return those of the request and of the sender's diagnosis, and the newer ones of other senders."""
         entries = self._list_own_tolerances(sender)
-        for receiver in receivers:
+        for receiver in receivers if self._has_tolerances else ():
             for channel in self._fleet.topology.loops[receiver].channels:
                 own = self._match_tolerance(entries, receiver, channel.id)
                 if (newest := self._find_tolerance(sender, receiver, channel.id)) and newest != own:
@@ -79,7 +80,15 @@ class ToleranceShares:
                     return True
         return False
 
+    @cached_property
+    def _has_tolerances(self) -> bool:
+        return bool(self._request.tolerances) or any(
+            list_tolerances(x, (), 0.0) for x in self._summaries.values()
+        )
+
     def _find_tolerance(self, sender: str, receiver: str, channel: str) -> DatedTolerance | None:
+        if not self._has_tolerances:
+            return None
         others = sorted(self.list_senders(receiver, channel) - {sender})
         entries = (
             self._match_tolerance(self._list_own_tolerances(x), receiver, channel) for x in (sender, *others)
