@@ -1,0 +1,40 @@
+# Workers with thousands of agents
+
+## The problem
+
+At [150,000 loops](full-size-data-groups.md#150000-loops-in-real-time), agents left nodes that had lost 40% of their time, and only 60% of a lost node's agents were back after 30 s.
+At 500,000 loops, cd92071e collapsed before its first hold: all workers were saturated by reconnections, and half of the fleet was offline. We found several feedback loops.
+
+| cause | change | gain alone |
+| --- | --- | --- |
+| A stall shifted the schedule of pongs, so one of 0.3 s made **every** agent ping. Each ping then asked for eight more pongs. | The schedule outlasts a stall, and an idle agent's ping asks for nothing. | A worker that is stopped 40% of the time uses 0.19 cores instead of 0.30. |
+| Each poll of the stops rebuilt the departed processes of the whole fleet. | They expire from a queue. | 6% of an idle worker's profile at 500,000 loops, and 25% during the collapse |
+| Each deadline of an offline guardrail rebuilt all others, and reviewed every guarded resource. | A heap, and only that loop's resources | 5% during the collapse |
+| Every worker applies every change of presence, which was 11% to 14% of its profile. | No intermediate sets and lists, and no second copy of the process ids | A move takes 12 µs instead of 30, a rest 6.5 instead of 14, and a loop 362 bytes instead of 434. |
+| 5,000 closed sockets started a full garbage collection, 400 s later. | Above 1,500 connections, only a peak resident size that has grown by 25% starts one. | See below. |
+| aiohttp's heartbeat restarted a timer for each frame, pinged every 15 s, and kept each closed socket for 60 s. | One scan pings silent agents, on a large worker every 50 s. A closed socket is freed after 10 s. | IDLE_FIGURES |
+| A process of agents started thousands of handshakes, which all timed out. | At most 128, or 16 for each endpoint | Tested only for its bound |
+| Agents returned to a starved node after 15 s, and were moved at a fixed rate. | On a node of their route they stay 15 s for each 250 sessions. A late worker pauses its moves. | Not measured |
+
+The figures of single workers are from `benchmarks/scale/measure_idle_agents.py`, with 5,000 agents over TLS and one core of a busy machine. Those of presence are from 200,000 loops in one process.
+
+## The collection
+
+The first routing of a fleet closes nearly all sockets of every worker within four minutes. The collapse began 400 s after that, which is the collection's wait for a gap between rounds.
+One takes 0.24 s for 2,000 connections, so we estimate over a second with 5,700 and the fleet's indexes, and twice that on a starved machine. Agents leave after a stall of 1.4 s, and their closed sockets start the next one.
+**That it was the trigger is inferred from these times.** After 2,000 reconnections, a collection found only 266 KB, because closed sockets are freed by their reference counts.
+
+## What it costs
+
+A worker with over 1,500 connections notices a stopped agent process after 60 s instead of 15 to 30. A lost machine is still noticed by TCP within 4.3 s, and a silent guardrail after two trials.
+
+## A reconnection
+
+After a pause of 5 s, all 5,000 agents were back on that worker within 24 s, at 3.3 ms each. TLS is a quarter of that, and the rest is spread over aiohttp, the session and presence.
+Without session tickets, the server's part of a handshake takes 0.43 ms instead of 0.51. So a worker that takes 670 agents needs 3 s after their 4.4 s of detection, on a whole core.
+
+## Not built
+
+- **Fewer pongs.** They are most of an idle worker's time, mainly in the kernel and in TLS. Their interval follows from the failover within 5 s, and TCP's own keepalives would not notice a paused node.
+- **Pongs from a thread.** A TLS connection is not thread-safe, and a worker that answers no request should lose its senders.
+- **A cheaper analysis in the worker.** During a burst of analyses, their own code was under a tenth of a worker's profile. The rest was the agents' connections and the readers, each of whose reads is a request to every store.
