@@ -9,13 +9,17 @@ import struct
 import zlib
 from collections.abc import AsyncIterator, Iterator, Sequence
 from contextlib import contextmanager
+from functools import partial
 from urllib.parse import quote, unquote
 
 from vantra.store.codec import StoredFormatError
 from vantra.store.interface import CompactedError, Compare, Delete, Entry, Put, Store
+from vantra.store.resumption import resume_read
 
 CHUNK_PREFIX = "chunks/"
 CHUNK_BYTES = 512 * 1024
+# A value with this many chunks is a large fleet. A request for a smaller one fails at once without a quorum.
+MIN_RESUMED_CHUNK_COUNT = 8
 
 _INLINE_FORMAT = b"\x01"
 _CHUNKED_FORMAT = b"\x02"
@@ -147,7 +151,9 @@ async def _read_chunks(store: Store, key: str, manifest: bytes, revision: int) -
     for index in range(chunk_count):
         chunk_key = f"{_get_chunk_prefix(key)}{generation}/{index}"
         # Chunks are immutable, so the current one is valid even if `revision` is compacted.
-        chunk = await store.get(chunk_key) or await store.get(chunk_key, revision=revision)
+        read = partial(store.get, chunk_key)
+        chunk = await (resume_read(read) if index and chunk_count >= MIN_RESUMED_CHUNK_COUNT else read())
+        chunk = chunk or await store.get(chunk_key, revision=revision)
         if chunk is None:
             if (current := await store.get(key)) and current.value == manifest:
                 raise StoredFormatError(f"key {key!r} names the absent chunk {chunk_key!r}")

@@ -4,12 +4,14 @@ import asyncio
 import logging
 from collections.abc import AsyncGenerator, Callable, Iterable
 from contextlib import aclosing
+from functools import partial
 from typing import Generic, TypeVar
 
 import msgspec
 
 from vantra.store.codec import SkipCorruptRecord, StoredFormatError
 from vantra.store.interface import Change, CompactedError, Entry, Page, Store, StoreError
+from vantra.store.resumption import resume_read
 
 logger = logging.getLogger(__name__)
 
@@ -26,15 +28,20 @@ Value = TypeVar("Value")
 class Update(msgspec.Struct, frozen=True):
     changes: list[Change]
     revision: int  # With `changes` applied, the follower has the prefix as of this revision.
+    is_snapshot: bool = False  # `changes` are from a read, and not in the order of their revisions.
 
 
 async def iterate_pages(
-    store: Store, prefix: str, *, page_size: int = PAGE_SIZE, revision: int = 0
+    store: Store, prefix: str, *, page_size: int = PAGE_SIZE, revision: int = 0, resumes: bool = False
 ) -> AsyncGenerator[Page, None]:
-    """Yield one snapshot of `prefix` in pages. The first page may be empty."""
+    """Yield one snapshot of `prefix` in pages. The first page may be empty.
+
+    With `resumes`, a failed request for a later page is repeated.
+    """
     start_after = ""
     while True:
-        page = await store.get_range(prefix, start_after=start_after, limit=page_size, revision=revision)
+        read = partial(store.get_range, prefix, start_after=start_after, limit=page_size, revision=revision)
+        page = await (resume_read(read) if resumes and start_after else read())
         yield page
         if not page.has_more:
             return
@@ -43,9 +50,16 @@ async def iterate_pages(
             page_size = min(2 * page_size, MAX_PAGE_SIZE)
 
 
-async def load_prefix(store: Store, prefix: str, *, page_size: int = PAGE_SIZE, revision: int = 0) -> Page:
+async def load_prefix(
+    store: Store, prefix: str, *, page_size: int = PAGE_SIZE, revision: int = 0, resumes: bool = False
+) -> Page:
     """Read one snapshot of `prefix`, with `page_size` keys in the first request."""
-    pages = [page async for page in iterate_pages(store, prefix, page_size=page_size, revision=revision)]
+    pages = [
+        page
+        async for page in iterate_pages(
+            store, prefix, page_size=page_size, revision=revision, resumes=resumes
+        )
+    ]
     return Page([entry for page in pages for entry in page.entries], pages[0].revision, False)
 
 
@@ -81,7 +95,7 @@ async def follow_prefix(
     while True:
         try:
             if not revision:
-                page = await load_prefix(store, prefix, page_size=page_size)
+                page = await load_prefix(store, prefix, page_size=page_size, resumes=True)
                 loaded_revisions = {entry.key: entry.revision for entry in page.entries}
                 changes = [
                     Change(entry.key, entry.value, entry.revision)
@@ -93,7 +107,7 @@ async def follow_prefix(
                 ]
                 revisions, revision = loaded_revisions, page.revision
                 del page
-                yield Update(changes, revision)
+                yield Update(changes, revision, is_snapshot=True)
             async for changes in store.watch(prefix, revision):
                 for change in changes:
                     if change.value is None:
