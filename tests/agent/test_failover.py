@@ -218,3 +218,19 @@ async def test_agents_of_one_process_bound_their_handshakes_and_pass_a_silent_no
         connections = await asyncio.gather(*(connector.connect() for connector in connectors))
     assert all("healthy" in connection.endpoint for connection in connections)
     assert list(peak_counts.values()) == [TOTAL_SLOT_COUNT // 2] * 2
+
+
+@pytest.mark.parametrize(("failure_seconds", "has_pauses"), [(0.01, False), (2.0, True)])
+@use_virtual_time
+async def test_agent_pauses_between_overloaded_nodes_but_not_between_stopped_ones(
+    failure_seconds, has_pauses
+):
+    async def connect_socket(*_, **__):
+        await asyncio.sleep(failure_seconds)
+        raise ConnectionResetError
+
+    endpoints, started_at = [f"https://node-{x}" for x in range(25)], asyncio.get_running_loop().time()
+    with pytest.raises(ConnectionError):
+        await WebSocketConnector(endpoints, "credential", session=Mock(ws_connect=connect_socket)).connect()
+    pause_seconds = asyncio.get_running_loop().time() - started_at - len(endpoints) * failure_seconds
+    assert pause_seconds > 50 if has_pauses else pause_seconds == pytest.approx(0, abs=0.1)

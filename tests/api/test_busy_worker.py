@@ -11,6 +11,9 @@ import pytest
 
 from vantra.agent.websocket import HEARTBEAT_SECONDS
 from vantra.api import keepalives, listener
+from vantra.coordinator.membership.quorum import REQUEST_TURN_COUNT, QuorumMonitor
+from vantra.coordinator.timing import CoordinatorTiming
+from vantra.store.interface import StoreUnavailableError
 
 TURN_SECONDS = 0.03  # As measured with 400 loops at speed 100.
 
@@ -83,7 +86,7 @@ def test_stall_delays_only_the_pongs_that_were_due_in_it(monkeypatch):
     assert 0 < run_on_busy_loop(count_late_connections(0.75)) < keepalives.GROUP_COUNT / 3
 
 
-async def measure_accept_rate(has_few_connections, connection_count=150):
+async def measure_accept_rate(has_few_connections, connection_count=150, node_count=1):
     event_loop, times = asyncio.get_running_loop(), []
 
     class RecordingProtocol(asyncio.Protocol):
@@ -96,7 +99,9 @@ async def measure_accept_rate(has_few_connections, connection_count=150):
         for _ in range(connection_count):
             resources.enter_context(socket.create_connection(server.getsockname()))
         task = asyncio.create_task(
-            listener.accept_connections(server, RecordingProtocol, None, lambda: has_few_connections)
+            listener.accept_connections(
+                server, RecordingProtocol, None, lambda: has_few_connections, lambda: node_count
+            )
         )
         while len(times) < connection_count:
             await asyncio.sleep(TURN_SECONDS)
@@ -113,3 +118,37 @@ def test_worker_with_few_connections_keeps_its_handshake_rate():
 def test_worker_with_many_connections_keeps_its_bursts_small():
     rate = run_on_busy_loop(measure_accept_rate(has_few_connections=False))
     assert rate < listener.BURST_HANDSHAKE_COUNT / TURN_SECONDS
+
+
+def test_worker_of_a_large_cluster_takes_a_failed_node_at_the_full_rate():
+    rate = run_on_busy_loop(measure_accept_rate(has_few_connections=True, node_count=25))
+    assert rate == pytest.approx(listener.HANDSHAKES_PER_SECOND, rel=0.1)
+
+
+async def read_state_after_late_heartbeats(monkeypatch, is_large, is_cut_off):
+    monitor = QuorumMonitor("worker", CoordinatorTiming())
+    monitor.keeps_sessions_while_busy = is_large
+
+    async def send_request(has_answer):
+        for _ in range(REQUEST_TURN_COUNT):
+            await asyncio.sleep(0)
+        if not has_answer:
+            raise StoreUnavailableError("the link is cut")
+
+    async with asyncio.TaskGroup() as group:
+        for index in range(6):
+            request = send_request(has_answer=not (index and is_cut_off))
+            await monitor.wait_for_request(group.create_task(monitor.track_request(request)))
+            monkeypatch.setitem(globals(), "TURN_SECONDS", 0.25)
+    return monitor.has_quorum, monitor.is_responsive
+
+
+@pytest.mark.parametrize(
+    ("is_large", "is_cut_off", "has_quorum"),
+    [(True, False, True), (True, True, False), (False, False, False)],
+)
+def test_late_event_loop_ends_guarded_pushes_but_no_session_of_a_large_fleet(
+    monkeypatch, is_large, is_cut_off, has_quorum
+):
+    state = run_on_busy_loop(read_state_after_late_heartbeats(monkeypatch, is_large, is_cut_off))
+    assert state == (has_quorum, False)

@@ -48,6 +48,10 @@ BUFFERED_FRAME_SECONDS = 0.02
 HEDGE_SECONDS = 3.0
 REBALANCE_HEDGE_SECONDS = 1.0
 CONNECT_TIMEOUT_SECONDS = 15.0
+# An overloaded node closes a connection after it has waited in its queue. After the second such failure, the
+# agent pauses before each further node, for up to the first time, which doubles up to the second.
+SLOW_FAILURE_SECONDS = 1.0
+MIN_PAUSE_SECONDS, MAX_PAUSE_SECONDS = 2.0, 16.0
 CLOSE_TIMEOUT_SECONDS = 1.0
 
 
@@ -218,14 +222,19 @@ class WebSocketConnector:
         hedge_seconds, self._queue.hedge_seconds = self._queue.hedge_seconds, HEDGE_SECONDS
         handshakes: list[asyncio.Task[WebSocketConnection]] = []
         pending: set[asyncio.Task[WebSocketConnection]] = set()
+        get_time, slow_count = asyncio.get_running_loop().time, 0
         try:
             while pending or untried:
                 timeout = None
+                if slow_count >= 2 and not pending:
+                    pause_seconds = min(MIN_PAUSE_SECONDS * 2 ** (slow_count - 2), MAX_PAUSE_SECONDS)
+                    await asyncio.sleep(pause_seconds * random.SystemRandom().random())
                 if untried:
                     self._queue.move_to_end(endpoint := untried.popleft())
                     handshakes.append(asyncio.create_task(self._connect_endpoint(endpoint)))
                     pending.add(handshakes[-1])
                     timeout = hedge_seconds * len(pending) * random.SystemRandom().uniform(1, 2)
+                started_at = get_time()
                 done, pending = await asyncio.wait(
                     pending, timeout=timeout, return_when=asyncio.FIRST_COMPLETED
                 )
@@ -233,6 +242,7 @@ class WebSocketConnector:
                     if handshake.exception() is None:
                         handshakes.remove(handshake)
                         return handshake.result()
+                slow_count += bool(done) and get_time() - started_at > SLOW_FAILURE_SECONDS
             raise ConnectionError("; ".join(sorted(str(task.exception()) for task in handshakes)))
         finally:
             for handshake in handshakes:

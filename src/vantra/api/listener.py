@@ -8,6 +8,7 @@ clients' timeouts, so that no handshake completes. So one that has waited too lo
 import asyncio
 import errno
 import logging
+import math
 import socket
 import ssl
 import struct
@@ -25,6 +26,8 @@ HANDSHAKES_PER_SECOND = 250
 # Every worker applies the presence of every new session. So in a larger cluster, all nodes together keep the
 # rate of this many. Otherwise that work would delay their heartbeats and pongs, and end further sessions.
 FULL_RATE_NODE_COUNT = 6
+# So many connections are exempt from that, which covers a worker's share of one failed node's agents.
+FULL_RATE_HANDSHAKE_COUNT = 500
 # In one turn of the event loop. With one, a busy worker falls far below the rate; with 25, grants come late.
 BURST_HANDSHAKE_COUNT = 4
 # A small fleet has too few agents for a long queue. So its worker keeps the rate in turns of up to 0.1 s.
@@ -78,7 +81,7 @@ async def accept_connections(
             release_receive_buffer(transport)
 
     listener.setblocking(False)
-    due_time, burst_count = 0.0, BURST_HANDSHAKE_COUNT
+    due_time, shared_due_time, burst_count = 0.0, -math.inf, BURST_HANDSHAKE_COUNT
     try:
         while True:
             try:
@@ -99,8 +102,11 @@ async def accept_connections(
                 handshakes.start_task(complete_handshake(connection))
             now = event_loop.time()
             rate = HANDSHAKES_PER_SECOND * min(1.0, FULL_RATE_NODE_COUNT / count_nodes())
-            due_time = max(due_time, now - burst_count / rate)
-            due_time += CLOSE_COST / HANDSHAKES_PER_SECOND if is_refused else 1 / rate
+            due_time = max(due_time, now - burst_count / HANDSHAKES_PER_SECOND)
+            due_time += (CLOSE_COST if is_refused else 1) / HANDSHAKES_PER_SECOND
+            if not is_refused:
+                shared_due_time = max(shared_due_time, now - FULL_RATE_HANDSHAKE_COUNT / rate) + 1 / rate
+                due_time = max(due_time, shared_due_time)
             if due_time > now:
                 await asyncio.sleep(due_time - now)
                 burst_count = MAX_BURST_HANDSHAKE_COUNT if has_few_connections() else BURST_HANDSHAKE_COUNT
