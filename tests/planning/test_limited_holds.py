@@ -2,12 +2,17 @@
 
 import string
 
+import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from tests.detection.response_plant import Response, ResponseSweep
+from tests.detection.sweeps import MODEL, build_coupling
 from tests.planning.test_round_admission import build_topology, list_receivers, plan_round
 from tests.planning.test_round_planner import check_fleet_limits
 from vantra.fleet.model import Settings
+from vantra.simulation.ideal_sweep import IdealSweep
+from vantra.simulation.scenario import PlantModel, Scenario
 
 WASHOUT_SECONDS = 70 * 15.0
 
@@ -43,3 +48,34 @@ def test_trains_on_a_resource_above_the_held_limit_share_one_set_of_held_loops()
             train_counts.append(len(trains))
         sweep.analyze_holds(sweep.execute_round(plan))
     assert max(train_counts) >= 6
+
+
+def test_aligned_loops_count_toward_the_held_limit_but_do_not_hold():
+    topology = build_topology(24, 8, max_held_fraction=0.4)
+    members = [topology.senders_by_resource[f"tier0-{index}"] for index in range(3)]
+    couplings = tuple(
+        replace(
+            build_coupling("ab", 6),
+            sender=x[0],
+            receiver=x[1],
+            resource=f"tier0-{index}",
+            parameter="setpoint",
+            channel="c",
+        )
+        for index, x in enumerate(members)
+    )
+    channels = {x: {"c": MODEL} for x in topology.loops}
+    sweep = IdealSweep(Scenario(topology.fleet, PlantModel(channels, couplings)), 0)
+    sweep.can_align, aligned_counts = True, []
+    for plan in iter(sweep.plan_round, None):
+        check_fleet_limits(topology, plan)
+        for experiment in (x for x in plan.experiments if x.aligned_loops):
+            start, end = experiment.train.start, experiment.train.end
+            aligned_counts.append(len(experiment.aligned_loops))
+            for time in np.linspace(start, end, 20):
+                loop_ids = {x.loop for x in plan.holds if x.start <= time <= x.end}
+                trains = (x for x in plan.experiments if x.train and x.train.start <= time <= x.train.end)
+                assert len(loop_ids.union(*(x.aligned_loops for x in trains))) <= 9
+        sweep.analyze_holds(sweep.execute_round(plan))
+    assert len(aligned_counts) >= 3 and sum(aligned_counts) >= 9
+    assert {pair for pair, x in sweep.run_rounds(0).items() if x.coupled} == {(x[0], x[1]) for x in members}

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from vantra.experiment.lag import FloatArray
 from vantra.planning.rounds.arrays import gather_rows, group_values, reduce_groups
 from vantra.planning.rounds.cohorts import SENDER_SLOT_COUNT, Cohorts, assign_cohorts, estimate_collisions
-from vantra.planning.rounds.demand import Requests, RoundDemand
+from vantra.planning.rounds.demand import MAX_WAITING_LATENESS, Requests, RoundDemand
 from vantra.planning.rounds.fleet import FleetArrays
 from vantra.planning.rounds.held_limit import mark_fitting_requests
 from vantra.planning.rounds.train_cohort import choose_train_cohort
@@ -22,6 +22,7 @@ from vantra.planning.rounds.train_cohort import choose_train_cohort
 # costs what the simultaneous cohorts save by sharing senders. See journal/round-cohorts.md.
 MAX_COLLISION_FRACTION = 0.15
 MAX_FILLING_COLLISION_FRACTION = 0.3  # The same for the requests of a cohort that is not dense.
+MIN_MIXED_FRACTION = 0.35  # Of a sender's first looks. With fewer on mixed channels, its retests do not wait.
 # A request through another resource joins a cohort's pulses if it needs at most this multiple of them.
 MAX_JOINING_RATIO = 1.5
 # A cohort waits for the rest of its last receiver. That time is lost, whereas its work is only deferred.
@@ -102,18 +103,43 @@ def _mark_cohort_requests(
     return np.asarray(is_own | is_possible)
 
 
+def _mark_waiting_retests(
+    fleet: FleetArrays, demand: RoundDemand, requests: Requests, cohorts: Cohorts
+) -> NDArray[np.bool_]:
+    """Mark the retests that wait for their sender's first looks on mixed channels, to share more pulses.
+
+    Few such pulses can run at once, so each retest delays the first looks of all cohorts. It does not wait if
+    its probe is still pushed for first looks in its own cohort.
+    """
+    indexes, senders = cohorts.request_cohorts, requests.senders
+    weights = (requests.is_first & cohorts.is_dense[indexes]) * (
+        fleet.is_mixed[requests.channels] - MIN_MIXED_FRACTION
+    )
+    is_waiting = np.bincount(senders, weights, len(fleet.loop_ids)) > 0
+    is_waiting &= demand.lateness <= MAX_WAITING_LATENESS
+    groups = np.unique(requests.probe_keys * len(cohorts.resources) + indexes, return_inverse=True)[1]
+    is_waiting = is_waiting[senders] & (np.bincount(groups, requests.is_first) == 0)[groups]
+    return np.asarray(is_waiting & (requests.cell_counts == 0) & ~demand.mark_urgent_requests(requests))
+
+
 def _admit_cohorts(
     fleet: FleetArrays, demand: RoundDemand, requests: Requests, rng: np.random.Generator
 ) -> tuple[RoundDemand, Requests]:
     cohorts = assign_cohorts(fleet, demand, requests)
+    if (is_waiting := _mark_waiting_retests(fleet, demand, requests, cohorts)).any():
+        requests = requests.select_rows(~is_waiting)
+        cohorts = assign_cohorts(fleet, demand, requests)
     loop_count, is_screening = len(fleet.loop_ids), requests.cell_counts == 0
     screening_cohorts = cohorts._replace(request_cohorts=cohorts.request_cohorts[is_screening])
     choice = _choose_cohorts(fleet, demand, requests.select_rows(is_screening), screening_cohorts, rng)
     is_admitted = _mark_cohort_requests(fleet, demand, requests, cohorts, choice)
     is_other = ~is_admitted
     if is_admitted.any():
-        # Other requests use the capacity that the cohorts leave, unless they would displace their pulses.
-        losses = estimate_collisions(fleet, requests, cohorts) @ choice.is_chosen.astype(float)
+        # Other requests use the capacity that the cohorts leave, unless they would displace first looks.
+        margins = np.bincount(cohorts.request_cohorts, requests.is_first - 0.5, len(cohorts.resources))
+        losses = estimate_collisions(fleet, requests, cohorts) @ (choice.is_chosen & (margins > 0)).astype(
+            float
+        )
         losses = losses[cohorts.request_cohorts] * (1 - demand.lateness[requests.senders])
         is_other &= demand.mark_urgent_requests(requests) | (losses <= MAX_FILLING_COLLISION_FRACTION)
         is_other &= ~(cohorts.is_dense[cohorts.request_cohorts] & is_screening)

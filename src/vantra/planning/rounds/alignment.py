@@ -15,8 +15,9 @@ from vantra.planning.rounds.demand import Requests, RoundDemand
 from vantra.planning.rounds.fleet import FleetArrays
 from vantra.planning.rounds.groups import TRAIN_OVERHEAD_CELLS
 from vantra.planning.rounds.jobs import Jobs, compute_phase_cells
+from vantra.planning.rounds.participants import list_participants
 from vantra.planning.rounds.saturation import mark_held_trains
-from vantra.planning.rounds.schedule import Schedule
+from vantra.planning.rounds.schedule import NO_HOLD, Schedule
 
 # In nats, beyond the logarithm of the level. About 85% of the trains then decide.
 INFORMATION_MARGIN = 2.0
@@ -86,6 +87,10 @@ def select_aligned_trains(fleet: FleetArrays, demand: RoundDemand, requests: Req
     rest_fraction = fleet.settings.min_rest_seconds / fleet.settings.max_hold_seconds
     held_costs *= 1 + rest_fraction * mark_held_trains(fleet, trains)
     is_cheaper = (aligned_costs < held_costs) & (aligned_counts < held_counts)
+    if fleet.held_limit < len(fleet.loop_ids):
+        # All bystanders must fit the limit, and an aligned train reserves it for longer than a held one.
+        is_excluded = (held_counts > fleet.held_limit) | (trains.ration_weights > 0)
+        is_cheaper &= (np.bincount(groups, is_excluded) == 0)[groups]
     rows, counts = rows[is_cheaper], counts[is_cheaper]
     columns = {"is_aligned": True, "width_cells": 1, "cell_counts": counts, "cells": counts}
     updated = {name: getattr(requests, name).copy() for name in columns}
@@ -99,6 +104,32 @@ def exclude_widened_trains(requests: Requests, request_jobs: IntArray, jobs: Job
     if not requests.is_aligned.any():
         return requests
     return requests._replace(is_aligned=requests.is_aligned & (jobs.width_cells[request_jobs] == 1))
+
+
+def reserve_aligned_loops(fleet: FleetArrays, requests: Requests) -> Requests:
+    """Return the requests to schedule. A loop that waits for a cell counts toward `max_held_fraction`."""
+    if fleet.held_limit >= len(fleet.loop_ids):
+        return requests
+    return requests._replace(is_aligned=np.zeros_like(requests.is_aligned))
+
+
+def release_aligned_loops(
+    fleet: FleetArrays,
+    demand: RoundDemand,
+    requests: Requests,
+    request_jobs: IntArray,
+    jobs: Jobs,
+    schedule: Schedule,
+) -> Schedule:
+    """Return `schedule` without the holds that only `reserve_aligned_loops` has added."""
+    if fleet.held_limit >= len(fleet.loop_ids) or not requests.is_aligned.any():
+        return schedule
+    job_indexes, loops, befores, afters = list_participants(fleet, demand, requests, request_jobs, jobs)
+    starts, (reserved_starts, reserved_ends) = schedule.starts[job_indexes], schedule.holds.T
+    hold_starts = reduce_groups(np.minimum, loops, starts - befores, np.full(len(reserved_ends), NO_HOLD))
+    hold_ends = reduce_groups(np.maximum, loops, starts + afters, np.zeros_like(reserved_ends))
+    holds = np.column_stack([np.maximum(hold_starts, reserved_starts), np.minimum(hold_ends, reserved_ends)])
+    return schedule._replace(holds=holds)
 
 
 def list_aligned_loops(

@@ -275,9 +275,7 @@ class RoundDemand:
         self.cap_cells: IntArray = (seconds / fleet.cell_seconds + 1e-9).astype(np.int64) * is_available
         self.budget_cells = np.array([c.remaining_budget_seconds for c in constraints]) / fleet.cell_seconds
         self.was_interrupted = np.array([c.was_interrupted for c in constraints], bool)
-        # Loops that wait at the same time would count toward `max_held_fraction`.
         self.can_align = np.array([c.can_align for c in constraints], bool) & (self.cap_cells > 0)
-        self.can_align &= fleet.settings.max_held_fraction >= 1
         self.round_cells = min(int(self.cap_cells.max(initial=0)), MAX_ROUND_CELLS)
         self.pulse_limits = np.array(
             [

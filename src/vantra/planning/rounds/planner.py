@@ -13,7 +13,13 @@ from vantra.fleet.topology import Topology
 from vantra.leasing.rules import iterate_free_indexes
 from vantra.planning.rounds.account import attribute_held_time
 from vantra.planning.rounds.admission import admit_requests
-from vantra.planning.rounds.alignment import exclude_widened_trains, list_aligned_loops, select_aligned_trains
+from vantra.planning.rounds.alignment import (
+    exclude_widened_trains,
+    list_aligned_loops,
+    release_aligned_loops,
+    reserve_aligned_loops,
+    select_aligned_trains,
+)
 from vantra.planning.rounds.arrays import IntArray, gather_rows, reduce_groups
 from vantra.planning.rounds.demand import Requests, RoundDemand
 from vantra.planning.rounds.experiments import assign_experiment_ids, build_experiments, shift_round
@@ -84,7 +90,9 @@ class RoundPlanner:
         requests, request_jobs = fill_washouts(fleet, demand, requests, request_jobs, jobs, rng)
         funds = request.false_alarm_funds
         requests, request_jobs = interleave_trains(fleet, demand, funds, requests, request_jobs, jobs)
-        if (result := build_problem(fleet, demand, requests, request_jobs, jobs)) is None:
+        if (
+            result := build_problem(fleet, demand, reserve_aligned_loops(fleet, requests), request_jobs, jobs)
+        ) is None:
             return None
         problem, feasible_jobs = result
         free_indexes = iterate_free_indexes(fleet.settings, request.blocked_resources)
@@ -98,6 +106,7 @@ class RoundPlanner:
         is_selected = schedule.starts != UNSCHEDULED
         is_served = is_selected[request_jobs]
         requests, request_jobs = requests.select_rows(is_served), request_jobs[is_served]
+        schedule = release_aligned_loops(fleet, demand, requests, request_jobs, jobs, schedule)
         hold_cells = schedule.holds
         loops = np.flatnonzero(hold_cells[:, 0] != NO_HOLD)
         times = hold_cells[loops] * fleet.cell_seconds
