@@ -7,12 +7,11 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
-from tests.investigation.harness import RECEIVER, Incident, build_loop, build_loops, compute_minutes
-from vantra.coordinator.plans import Plans
+from tests.investigation.harness import LATENCY, RECEIVER, Incident, build_loop, build_loops, compute_minutes
+from vantra.agent.machine import AgentMachine
 from vantra.coordinator.sweeps.claims import SharedReservations, StartSchedule
 from vantra.coordinator.tasks import run_inline
 from vantra.detection.evidence import decode_evidence
-from vantra.fleet.topology import Topology
 from vantra.planning.sweeps.ledger import LoopUsage, RoundUsage, SweepLedger
 from vantra.planning.sweeps.reservations import Reservation, ReservationConflictError
 from vantra.protocol.records import VoidReason
@@ -36,10 +35,10 @@ def get_leader(incident):
     return next(x.coordinator for x in incident.nodes if x.coordinator.is_leader)
 
 
-async def start_round(incident):
-    """Return the sweep's first round, once the receiver has held for two minutes."""
+async def start_round(incident, loop_id=RECEIVER):
+    """Return the sweep's round, once the loop has held for two minutes."""
     incident.sweep = await incident.start_sweep()
-    await incident.wait_until(lambda: RECEIVER in incident.list_held_loops(), "a hold", 7200)
+    await incident.wait_until(lambda: loop_id in incident.list_held_loops(), "a hold", 7200)
     await asyncio.sleep(120)
     [active_round] = get_leader(incident).rounds.rounds.values()
     return active_round
@@ -109,24 +108,45 @@ def test_readings_of_a_loop_that_missed_its_preemption_are_discarded():
     incident.check_caps_and_rests()
 
 
-def test_push_is_denied_on_a_resource_that_a_preempted_loop_has_joined():
+def test_preempted_loop_still_ends_a_push_that_violates_its_guardrail():
+    """The link is preempted for "feed", while the sweep pushes on its other resource."""
+    link = build_loop("link", "feed", "east", channel=replace(LATENCY, max=200.0))
+    loops = [*build_loops(1), link, *(build_loop(f"east-{index}", "east") for index in range(8))]
+    incident, violation_times = Incident(loops, None), []
+    read_channels = incident.plant.read_channels
+
+    def read_violating_channels(loop_id, now):
+        is_pushed = any(incident.plant.get_mode(x.id) == "push" for x in loops[3:])
+        if loop_id == "link" and violation_times and is_pushed:
+            return {"latency": 300.0}
+        return read_channels(loop_id, now)
+
+    async def run_scenario():
+        active_round = await start_round(incident, "link")
+        await incident.start_investigation()
+        await asyncio.sleep(60)
+        assert "link" in active_round.preempted_loops and "link" not in incident.list_held_loops()
+        violation_times.append(incident.event_loop.now)
+        return await load_usage(incident, active_round)
+
+    incident.plant.read_channels = read_violating_channels
+    assert incident.run_test(run_scenario).voids[VoidReason.GUARDRAIL] > 0
+
+
+def test_round_is_cancelled_for_an_agent_that_ignores_preemption(monkeypatch):
+    build_hello = AgentMachine.build_hello
+    monkeypatch.setattr(
+        AgentMachine, "build_hello", lambda x: replace(build_hello(x), accepts_preemption=False)
+    )
     incident = create_incident()
 
     async def run_scenario():
         active_round = await start_round(incident)
         await incident.start_investigation()
         await asyncio.sleep(30)
-        leader, index = get_leader(incident), active_round.index
-        plans = Plans(leader.fleets, leader.rounds, leader.election)
-        experiment = next(x for x in index.plan.experiments if x.sender in FAR_IDS)
-        rack = experiment.sender.split("-")[0]
-        assert plans.may_push(index.plan.id, experiment.id)
-        fleet = incident.scenario.fleet
-        loops = tuple(replace(x, resources=("feed", rack)) if x.id == RECEIVER else x for x in fleet.loops)
-        changed = Plans(Mock(topology=Topology(replace(fleet, loops=loops))), leader.rounds, leader.election)
-        assert not changed.may_push(index.plan.id, experiment.id)
+        return active_round.is_cancelled, incident.list_held_loops()
 
-    incident.run_test(run_scenario)
+    assert incident.run_test(run_scenario) == (True, [])
 
 
 @pytest.mark.parametrize("finished_id", [1, 2])

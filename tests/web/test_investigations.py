@@ -56,7 +56,7 @@ async def test_loop_page_starts_follows_and_cancels_an_investigation(server, pag
     await confirm_action(page, "Investigate")
     card = page.get_by_role("region", name="Investigation 1")
     first_row = card.get_by_role("row").nth(1)
-    await expect(first_row).to_contain_text("chillerUnobserved on the map")
+    await expect(first_row).to_contain_text("chillerUnobserved (harmful on the map)")
     await expect(card.get_by_role("status")).to_contain_text("Searching: rack holds where it is")
 
     repository = server.coordinator.investigations.repository
@@ -69,7 +69,9 @@ async def test_loop_page_starts_follows_and_cancels_an_investigation(server, pag
 
     await open_route(page, server, "operations")
     await expect(page.get_by_text("Running: 1 investigation.")).to_be_visible()
-    await page.go_back()
+    row = page.get_by_role("region", name="Investigations").get_by_role("row").nth(1)
+    await expect(row).to_contain_text("1rackRunning")
+    await row.get_by_role("link", name="rack").click()
     await confirm_action(page, "Cancel investigation")
     await expect(card.get_by_role("status")).to_have_text("It was cancelled.")
     await expect(card.get_by_role("button")).to_have_count(0)

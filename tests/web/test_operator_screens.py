@@ -49,9 +49,7 @@ async def test_dialogs_name_a_budget_that_allows_no_result(server, page):
 
 async def test_investigation_dialog_has_the_cost_of_both_courses(server, page):
     await open_page(page, server, "loop?id=rack")
-    pattern = (
-        r"ranking of 3 neighbors takes about 1\d min. With one clear cause, .* without any, after \d+ min"
-    )
+    pattern = r"ranking of 3 neighbors takes about 1\d min. With a cause, .* without any, after \d+ min"
     await expect(await open_dialog(page, "Investigate")).to_contain_text(re.compile(pattern))
 
 

@@ -187,6 +187,7 @@ class AgentMachine:
             stop_ids=self.stop_ids,
             reports_trials=self.reports_trials,
             supports_diagnosis=True,
+            accepts_preemption=True,
             keeps_stop_session=True,
             feature_level=messages.FEATURE_LEVEL,
             max_hold_seconds=self.context.configuration.owner_limits.max_hold_seconds,
@@ -373,6 +374,8 @@ class AgentMachine:
             self._sampler.reaction_seconds = (
                 min(seconds, self._sampler.reaction_seconds) if has_other_round else seconds
             )
+        if assignment.is_preempted:
+            self._leave_round(round_id)
         if not is_new:
             return
         if assignment.report_window and self.reports_trials:
@@ -409,6 +412,9 @@ class AgentMachine:
         self._known_rounds[round_id] = True
         self.neighbors.cancel_round(round_id)
         self.trial_reporter.cancel_round(round_id)
+        self._leave_round(round_id)
+
+    def _leave_round(self, round_id: int) -> None:
         self.alignment.cancel_trains(round_id)
         for hold in self.holds:
             if hold.round_id == round_id:

@@ -31,7 +31,7 @@ def _list_rows(name: str, entry: dict[str, Any]) -> Iterator[list[object]]:
     if not entry["channels"]:
         yield [*prefix, "no gauge with a goal", None, None, None, None]
     for x in entry["channels"]:
-        unit, total_unit = x["unit"], f"{x['unit']}·h".removeprefix("·")
+        unit, total_unit = x["unit"], f"{x['unit'] or 'units'}·h"
         harm = _format_size(x["total_removable_harm"], total_unit)
         if entry["unmeasured_harm_count"]:
             harm = f"at least {harm}" if harm else "not measured"

@@ -59,7 +59,7 @@ def print_investigation_plan(plan: dict[str, Any]) -> None:
             "first ranking": f"in about {format_duration(3600 * ranking_hours)}"
             if ranking_hours
             else "never",
-            "with one clear cause": describe_course("cause"),
+            "with a cause": describe_course("cause"),
             "without a cause": describe_course("no_cause"),
         }
     )

@@ -123,6 +123,7 @@ def print_findings_section(entries: Sequence[Json]) -> None:
 
 def print_investigation(investigation: Json) -> None:
     receiver, channels = investigation["request"]["loop"], investigation["channels"]
+    round_count = investigation["round_count"]
     print_fields(
         {
             "Investigation": f"{investigation['id']} of {receiver}",
@@ -131,13 +132,13 @@ def print_investigation(investigation: Json) -> None:
             "Started": f"{format_time(investigation['started_at'])} by {investigation['started_by']}",
             "Finished": format_time(investigation["finished_at"]),
             "Cost": f"{investigation['held_loop_hours']:.1f} held loop-hours and "
-            f"{investigation['pulse_count']} pulses in {investigation['round_count']} rounds",
+            f"{investigation['pulse_count']} pulses in {round_count} round{'s' * (round_count != 1)}",
             "Noise": ", ".join(f"{x['channel']} {x['noise']:.3g} {x['unit']}".rstrip() for x in channels)
             or None,
             "Ruled out": ", ".join(
                 f"{x['channel']} from {x['ruled_out_effect']:.3g} {x['unit']}".rstrip()
                 for x in channels
-                if x.get("ruled_out_effect") and not investigation["findings"]
+                if x.get("ruled_out_effect") and investigation["outcome"] in ("no_cause", "incomplete")
             )
             or None,
             "Beyond guardrail": [x["channel"] for x in channels if x["is_beyond_guardrail"]] or None,

@@ -2,7 +2,7 @@
 
 from vantra.coordinator.fleet_registry import FleetRegistry
 from vantra.coordinator.membership.election import EPOCH_KEY, TIMELINE_KEY, Election
-from vantra.coordinator.round_feed import ActiveRound, RoundFeed
+from vantra.coordinator.round_feed import RoundFeed
 from vantra.experiment.round_index import RoundIndex
 from vantra.fleet.model import Loop
 from vantra.fleet.topology import Topology
@@ -43,24 +43,13 @@ class Plans:
             and active_round.retained_guard.revision > self._election.get_fence(TIMELINE_KEY).revision
         )
 
-    def is_active_for_loop(self, round_id: int, loop_id: str) -> bool:
-        return self.is_active(round_id) and loop_id not in self.feed.rounds[round_id].preempted_loops
+    def is_preempted(self, round_id: int, loop_id: str) -> bool:
+        """The round must be active."""
+        return loop_id in self.feed.rounds[round_id].preempted_loops
 
     def may_push(self, round_id: int, experiment_id: str) -> bool:
         return (
-            self.is_active(round_id)
-            and experiment_id not in self.feed.rounds[round_id].cancelled_experiments
-            and not self._reaches_preempted_loop(self.feed.rounds[round_id], experiment_id)
-        )
-
-    def _reaches_preempted_loop(self, active_round: ActiveRound, experiment_id: str) -> bool:
-        """A fleet change may have put such a loop, which ignores the round, on the sender's resources."""
-        if not active_round.preempted_loops:
-            return False
-        index, receivers = active_round.index, self.fleets.topology.receivers_by_resource
-        resources = index.topology.loops[index.experiments[experiment_id].sender].resources
-        return any(
-            not active_round.preempted_loops.keys().isdisjoint(receivers.get(x, ())) for x in resources
+            self.is_active(round_id) and experiment_id not in self.feed.rounds[round_id].cancelled_experiments
         )
 
     def list_fences(self, round_id: int) -> list[Compare]:

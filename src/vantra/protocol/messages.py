@@ -56,6 +56,7 @@ class Hello(Message, frozen=True):
     offline_seconds: float = 0.0  # Like `unseen_seconds` in a later session: the time since the previous one.
     accepts_fragments: bool = False  # Whether the agent's transport joins `Fragment` messages.
     endpoint_ids: tuple[int, ...] = ()  # Of the nodes that the agent can dial, if it follows routes.
+    accepts_preemption: bool = False  # Whether the agent applies `Assignment.is_preempted`.
 
     @property
     def is_outdated(self) -> bool:
@@ -252,6 +253,8 @@ class Assignment(Message, frozen=True):
     # The longest dwell time plus ramp of those senders, by which a push may outlast its cancellation.
     return_seconds: float = 0.0
     aligned_trains: tuple[AlignedTrain, ...] = ()  # Only for a loop that has sent `Availability.can_align`.
+    # The loop ends its hold and its alignment, but the round goes on, so it still watches `neighbor_pushes`.
+    is_preempted: bool = False
 
 
 class CancelRound(Message, frozen=True):

@@ -298,8 +298,9 @@ class PriorityRounds:
         loop_ids, experiment_ids = await self._cluster.run_blocking(select_preemption, index, locks)
         cancelled_ids = active_round.cancelled_experiments.keys() | experiment_ids
         is_new = len(cancelled_ids) > len(active_round.cancelled_experiments)
-        if (is_new or not active_round.preempted_loops) and not has_useful_remainder(
-            index, cancelled_ids, now
+        if any(map(self._cluster.presence.ignores_preemption, loop_ids)) or (
+            (is_new or not active_round.preempted_loops)
+            and not has_useful_remainder(index, cancelled_ids, now)
         ):
             await self._rounds.cancel_round(active_round)
         await self._rounds.cancel_experiments(active_round, experiment_ids, loop_ids)

@@ -202,7 +202,7 @@ class InvestigationRunner:
             if earlier_id := await rounds.find_earlier_work(topology, claim):
                 return f"Waiting for investigation {earlier_id}, which needs the same resources."
             if not await rounds.preempt_rounds(topology, claim):
-                return "Waiting for the sweep's round on these resources to end."
+                return "Waiting for other holds on these resources to end, which takes a few minutes."
         observers = {y for x in pushing_ids for y in topology.list_receivers(x)}  # They may have guardrails.
         neighborhood = topology.select_neighborhood(case.receiver.id, *case.requested_senders, *observers)
         request, constraints = await rounds.build_request(fleet, neighborhood, self._rng.getrandbits(63))

@@ -91,6 +91,9 @@ class Presence(Observable[[str]]):
     def supports_diagnosis(self, loop_id: str) -> bool:
         return any(entry.supports_diagnosis for entry in self._list_entries(loop_id))
 
+    def ignores_preemption(self, loop_id: str) -> bool:
+        return any(entry.ignores_preemption for entry in self._list_entries(loop_id))
+
     def can_align(self, loop_id: str) -> bool:
         entries = self._list_entries(loop_id)
         return bool(entries) and all(entry.can_align for entry in entries)

@@ -42,6 +42,7 @@ class LoopPresence(msgspec.Struct, frozen=True, array_like=True, gc=False):
     has_veto: bool | None = None  # As in `Availability`.
     unseen_span: tuple[float, float] | None = None  # A process ran trials then, before its first session.
     can_align: bool = False  # As in `Availability`.
+    ignores_preemption: bool = False  # Its `Hello` lacks `accepts_preemption`.
 
 
 Shard = dict[str, LoopPresence | None]  # In the log, None ends a session.

@@ -256,6 +256,7 @@ class Connections:
                 presence.get_local_presence(loop_id),
                 reports_trials=hellos[-1].reports_trials,
                 supports_diagnosis=hellos[-1].supports_diagnosis,
+                ignores_preemption=not hellos[-1].accepts_preemption,
                 max_hold_seconds=cap if (cap := hellos[-1].max_hold_seconds) and cap > 0 else None,
                 process_ids=tuple(sorted({compute_process_id(hello.incarnation) for hello in hellos})),
             )

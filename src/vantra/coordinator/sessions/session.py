@@ -190,7 +190,7 @@ class Session:
             self._send(messages.CancelRound(round_id))
 
     def update_round(self, index: RoundIndex) -> None:
-        """Deliver a round that is new, or has been cancelled for this loop."""
+        """Deliver a round that is new or cancelled, or from which the loop is preempted."""
         if self.welcome and not self.hello.is_watchdog:
             self._queue_round(index)
             if index.plan.id in self._round_messages:
@@ -447,7 +447,7 @@ class Session:
         services, round_id = self._services, index.plan.id
         if services.clock.get_time() >= index.plan.end:
             return None
-        is_active = partial(services.plans.is_active_for_loop, round_id, self.hello.loop)
+        is_active = partial(services.plans.is_active, round_id)
         if not is_active():
             if round_id in self._assigned_round_ids:
                 self._assigned_round_ids.remove(round_id)
@@ -456,6 +456,8 @@ class Session:
         if earlier_task := self._monitor_tasks.get(round_id):
             earlier_task.cancel()
         assignment = index.build_assignment(self.hello.loop, loop := self.loop)
+        if assignment and services.plans.is_preempted(round_id, self.hello.loop):
+            assignment = replace(assignment, hold=None, experiments=(), aligned_trains=(), is_preempted=True)
         if assignment and loop:
             self._assigned_round_ids.add(round_id)
             self._round_messages[round_id] = assignment

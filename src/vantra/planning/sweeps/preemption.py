@@ -2,7 +2,7 @@
 
 Invariants:
 
-1. No experiment that reaches a preempted loop goes on, because its agent no longer watches its guardrails.
+1. A preempted loop no longer holds or pushes in the round, but watches its guardrails until the round's end.
 2. A round with priority overlaps the round's reservation only in the locks of loops whose
    `compute_release_time` has passed. Their later readings are discarded, so P5 holds for both rounds.
 3. The reservation still excludes all other rounds, since the ledger lacks the preempted holds until the round
@@ -24,18 +24,26 @@ class Preemption(NamedTuple):
 
 
 def select_preemption(index: RoundIndex, locks: Set[str]) -> Preemption:
-    """Return the smallest part of the round without which it needs none of `locks`."""
+    """Return the smallest part of the round without which it needs none of `locks`, and what that voids."""
     topology = index.topology
     loop_ids = [
         x
         for x in dict.fromkeys([*index.holds, *index.aligned_trains])
         if not locks.isdisjoint(list_loop_locks(topology, x))
     ]
-    resources = {resource for x in loop_ids for resource in topology.loops[x].resources}
+    preempted_ids = set(loop_ids)
+    # A randomized test is void for a receiver once a loop that could relay it has left.
+    usable_ids = {
+        x
+        for hold in index.plan.holds
+        if hold.loop not in preempted_ids and preempted_ids.isdisjoint(hold.required_loops)
+        for x in hold.confirmations
+    }
     experiment_ids = [
         x.id
         for x in index.plan.experiments
-        if not resources.isdisjoint(topology.loops[x.sender].resources)
+        if x.sender in preempted_ids
+        or (x.train and (x.id not in usable_ids or not preempted_ids.isdisjoint(x.aligned_loops)))
         or (x.concurrency_index is not None and format_concurrency_lock(x.concurrency_index) in locks)
     ]
     return Preemption(loop_ids, experiment_ids)

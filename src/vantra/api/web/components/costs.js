@@ -35,7 +35,7 @@ function listCostRows(entry) {
     return [[hours, createElement("span.muted", {}, "no gauge with a goal"), null, null, null, null]];
   }
   return entry.channels.map(({ channel, unit, ...cost }) => {
-    const totalUnit = unit ? `${unit}·h` : "h";
+    const totalUnit = `${unit || "units"}·h`;
     return [
       hours,
       channel,

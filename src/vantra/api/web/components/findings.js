@@ -80,7 +80,9 @@ function createExcessNoiseNotice(receiver, { channel, unit, noise, usual_noise: 
 export async function loadFindingNotices(selection) {
   let notices;
   try {
-    notices = (await getJson("findings", selection)).flatMap((entry) => [
+    const findNewestTime = ({ findings }) => Math.max(0, ...findings.map((finding) => finding.found_at));
+    const entries = (await getJson("findings", selection)).sort((a, b) => findNewestTime(b) - findNewestTime(a));
+    notices = entries.flatMap((entry) => [
       ...entry.findings.map(createFindingNotice),
       ...entry.unexplained_channels.map((channel) => createUnexplainedNotice(entry.receiver, channel)),
       ...entry.excess_noise.map((excess) => createExcessNoiseNotice(entry.receiver, excess)),

@@ -1,4 +1,4 @@
-// A loop's newest investigation, with its live ranking.
+// A loop's newest investigation with its live ranking, and the list of the fleet's.
 
 import { getJson, postJson } from "../api.js";
 import { createElement, patchChildren, setChildren } from "../dom.js";
@@ -11,6 +11,7 @@ import { formatEffect, formatMeasuredValues } from "./findings.js";
 import { createLimitNotices } from "./sweep_fields.js";
 
 const RANKING_LENGTH = 5;
+const LIST_LENGTH = 16;
 const STATUS_SEVERITIES = { confirmed: "danger", suspect: "warning" };
 const OUTCOME_SEVERITIES = { cause_found: "danger", no_cause: "success" };
 
@@ -19,7 +20,7 @@ function describePlan(plan) {
     `${formatDuration(plan[`${name}_hours`] * 3600)} and ${formatCount(plan[`${name}_held_loop_hours`])} held loop-hours`;
   return (
     `A first ranking of ${formatPlural(plan.neighbor_count, "neighbor")} takes about ${formatDuration(plan.first_ranking_hours * 3600)}. ` +
-    `With one clear cause, it ends after about ${describeCourse("cause")}; without any, after ${describeCourse("no_cause")}.`
+    `With a cause, it ends after about ${describeCourse("cause")}; without any, after ${describeCourse("no_cause")}.`
   );
 }
 
@@ -61,26 +62,29 @@ function createRankingTable({ ranking }) {
     .slice(0, RANKING_LENGTH)
     .map((row) => [
       createLoopLink(row.sender),
-      [createBadge(formatEnumValue(row.status), STATUS_SEVERITIES[row.status]), row.is_on_map && " on the map"],
+      [createBadge(formatEnumValue(row.status), STATUS_SEVERITIES[row.status]), row.is_on_map && " (harmful on the map)"],
       `${Math.round(100 * row.probability)}%`,
       row.effect !== null && formatEffect(row),
       [formatMeasuredValues(row.values), row.partners.map((id) => [" with ", createLoopLink(id)])],
     ]);
-  return createTable(["Sender", "Status", "Probability", "Effect", "At"], rows);
+  return createTable(["Sender", "Status", "Probability", "Effect", "Sender's values"], rows);
 }
+
+const createStateBadge = ({ state, outcome }) =>
+  createBadge(formatEnumValue(outcome ?? state), outcome ? (OUTCOME_SEVERITIES[outcome] ?? "warning") : "info");
 
 function createInvestigationCard(investigation) {
   const { id, state, outcome, detail, next_update_at: updateTime, channels } = investigation;
   const noise = channels.map((summary) => `${summary.channel} ${formatQuantity(summary.noise, summary.unit)}`);
   const bounds = channels
-    .filter((summary) => summary.ruled_out_effect && investigation.findings.length === 0)
+    .filter((summary) => summary.ruled_out_effect && ["no_cause", "incomplete"].includes(outcome))
     .map((summary) => `${summary.channel} ${formatQuantity(summary.ruled_out_effect, summary.unit)}`);
   return createCard(
     `Investigation ${id}`,
     createElement(
       "div.controls",
       {},
-      createBadge(formatEnumValue(outcome ?? state), outcome ? (OUTCOME_SEVERITIES[outcome] ?? "warning") : "info"),
+      createStateBadge(investigation),
       state === "running" && createCancelButton(investigation),
     ),
     createElement("p", { role: "status" }, detail, updateTime && ` Next result: ${formatTime(updateTime)}.`),
@@ -97,6 +101,22 @@ function createInvestigationCard(investigation) {
       bounds.length > 0 && ` A harm below this may be missed: ${bounds.join(", ")}.`,
     ),
   );
+}
+
+/** Return the newest investigations of the fleet, the running ones first, or nothing if there is none. */
+export async function loadInvestigationList() {
+  const investigations = await getJson("investigations");
+  const rows = investigations
+    .sort((a, b) => (a.finished_at !== null) - (b.finished_at !== null) || b.started_at - a.started_at)
+    .slice(0, LIST_LENGTH)
+    .map((investigation) => [
+      investigation.id,
+      createLoopLink(investigation.request.loop),
+      createStateBadge(investigation),
+      `${formatTime(investigation.started_at)} by ${investigation.started_by}`,
+      investigation.detail,
+    ]);
+  return rows.length > 0 && createCard("Investigations", createTable(["Id", "Loop", "State", "Started", "Detail"], rows));
 }
 
 /** Return nothing if the loop has no investigation. A new finding reloads the page, which lists it. */

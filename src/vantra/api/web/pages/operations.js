@@ -19,6 +19,7 @@ import {
   createResourceLinks,
   createTable,
 } from "../components/elements.js";
+import { loadInvestigationList } from "../components/investigation.js";
 import {
   computeSweepProgress,
   describeAge,
@@ -353,9 +354,10 @@ async function loadProposalsCard() {
 }
 
 export function renderOperationsPage(_parameters, signal) {
-  const [summary, heldLoops, voids, quarantineList, proposals] = Array.from({ length: 5 }, () =>
+  const [summary, heldLoops, voids, quarantineList, proposals, investigations] = Array.from({ length: 6 }, () =>
     createElement("div.stack"),
   );
+  let lastInvestigationCount = null;
   watchLiveStatus(async ({ status, stops, quarantines, error }) => {
     patchChildren(summary, stops?.map(createStopCard), status && [createSweepCard(status), createDiagnosisCard(status)]);
     patchChildren(voids, status && createVoidsCard(status.sweep?.progress ?? {}));
@@ -366,6 +368,10 @@ export function renderOperationsPage(_parameters, signal) {
         ? await loadHeldLoops(status.time).catch(createErrorMessage)
         : createEmptyMessage("Unknown."),
     );
+    if (status && !error && (status.investigation_count > 0 || lastInvestigationCount !== 0)) {
+      lastInvestigationCount = status.investigation_count;
+      patchChildren(investigations, await loadInvestigationList().catch(createErrorMessage));
+    }
   }, signal);
   // The header already reports an outage.
   loadProposalsCard().then(
@@ -375,6 +381,7 @@ export function renderOperationsPage(_parameters, signal) {
   return [
     createPageHeading("Operations", "Updated every 2 seconds. Costs and voids cover finished rounds."),
     summary,
+    investigations,
     quarantineList,
     proposals,
     createElement("div.columns", {}, createCard("Held loops", heldLoops), voids),
