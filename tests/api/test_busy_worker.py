@@ -11,9 +11,6 @@ import pytest
 
 from vantra.agent.websocket import HEARTBEAT_SECONDS
 from vantra.api import keepalives, listener
-from vantra.coordinator.membership.quorum import REQUEST_TURN_COUNT, QuorumMonitor
-from vantra.coordinator.timing import CoordinatorTiming
-from vantra.store.interface import StoreUnavailableError
 
 TURN_SECONDS = 0.03  # As measured with 400 loops at speed 100.
 
@@ -123,32 +120,3 @@ def test_worker_with_many_connections_keeps_its_bursts_small():
 def test_worker_of_a_large_cluster_takes_a_failed_node_at_the_full_rate():
     rate = run_on_busy_loop(measure_accept_rate(has_few_connections=True, node_count=25))
     assert rate == pytest.approx(listener.HANDSHAKES_PER_SECOND, rel=0.1)
-
-
-async def read_state_after_late_heartbeats(monkeypatch, is_large, is_cut_off):
-    monitor = QuorumMonitor("worker", CoordinatorTiming())
-    monitor.keeps_sessions_while_busy = is_large
-
-    async def send_request(has_answer):
-        for _ in range(REQUEST_TURN_COUNT):
-            await asyncio.sleep(0)
-        if not has_answer:
-            raise StoreUnavailableError("the link is cut")
-
-    async with asyncio.TaskGroup() as group:
-        for index in range(6):
-            request = send_request(has_answer=not (index and is_cut_off))
-            await monitor.wait_for_request(group.create_task(monitor.track_request(request)))
-            monkeypatch.setitem(globals(), "TURN_SECONDS", 0.25)
-    return monitor.has_quorum, monitor.is_responsive
-
-
-@pytest.mark.parametrize(
-    ("is_large", "is_cut_off", "has_quorum"),
-    [(True, False, True), (True, True, False), (False, False, False)],
-)
-def test_late_event_loop_ends_guarded_pushes_but_no_session_of_a_large_fleet(
-    monkeypatch, is_large, is_cut_off, has_quorum
-):
-    state = run_on_busy_loop(read_state_after_late_heartbeats(monkeypatch, is_large, is_cut_off))
-    assert state == (has_quorum, False)

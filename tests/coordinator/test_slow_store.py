@@ -115,6 +115,21 @@ async def test_node_that_is_slow_alone_ends_its_sessions_once(cluster, reaches_p
 
 
 @run_on_cluster
+async def test_slow_node_of_a_large_fleet_ends_only_the_sessions_with_a_guardrail(cluster, monkeypatch):
+    monkeypatch.setattr("vantra.coordinator.node.DOUBLED_TIMEOUT_LOOP_COUNT", 1)
+    await cluster.start_fleet(build_fleet(MONITOR))
+    agent, monitor = [await cluster.connect_agent(1, x, keeps_stop_session=True) for x in ("d", "monitor")]
+    cluster.links[1].latency_range = (2.5, 4.0)
+    assert await measure_session_end(monitor) < 2 * QUORUM_TIMEOUT_SECONDS + 1.2
+    await asyncio.sleep(60)
+    assert (await cluster.connect_agent(1, "monitor")).list_messages(NotReady)
+    assert not cluster.nodes[0].presence.is_online("monitor") and not cluster.nodes[1].election.can_publish
+    assert not agent.list_messages(NotReady)
+    cluster.links[1].connected.clear()
+    assert await measure_session_end(agent) < 4 * QUORUM_TIMEOUT_SECONDS
+
+
+@run_on_cluster
 async def test_store_that_never_answers_ends_the_sessions_of_all_nodes(cluster):
     await cluster.start_fleet()
     agents = await connect_agents(cluster)

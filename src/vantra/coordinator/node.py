@@ -477,7 +477,7 @@ class Coordinator:
         if self._guardrails.has_guardrails:
             self.amplitudes.start_mirror()
         self.election.quorum.timeout_factor = 1 + min(len(topology.loops) / DOUBLED_TIMEOUT_LOOP_COUNT, 1)
-        self.election.quorum.keeps_sessions_while_busy = len(topology.loops) >= DOUBLED_TIMEOUT_LOOP_COUNT
+        self.election.quorum.tolerates_lag = len(topology.loops) >= DOUBLED_TIMEOUT_LOOP_COUNT
 
     def _update_readiness(self) -> None:
         if self.is_readable and self.service_clock.is_synchronized and self.election.epoch:

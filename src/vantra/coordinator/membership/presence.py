@@ -25,7 +25,7 @@ from vantra.coordinator.membership.presence_writer import PresenceWriter, Priori
 from vantra.coordinator.tasks import Observable
 from vantra.coordinator.timing import CoordinatorTiming
 from vantra.store.interface import Store
-from vantra.store.mirror import Mirror
+from vantra.store.large_mirror import LargeMirror
 
 __all__ = ["GuardrailAlarm", "LoopPresence", "Presence", "compute_process_id"]
 
@@ -62,7 +62,7 @@ class Presence(Observable[[str]]):
         # Called with a loop's id and its previous and present process ids, if those may differ.
         self.process_listeners: list[Callable[[str, tuple[int, ...], tuple[int, ...]], None]] = []
         self._election = election
-        self._mirror = Mirror(store, PRESENCE_PREFIX, _decode_shard, self._apply_shard)
+        self._mirror = LargeMirror(store, PRESENCE_PREFIX, _decode_shard, self._apply_shard)
         # By loop id. A dictionary by node would take twice the memory, in every process of every node.
         self._sessions: dict[str, tuple[_Session, ...]] = {}
         # By loop id: the guardrail state of its last session that has ended, until another one has reported.
@@ -70,7 +70,12 @@ class Presence(Observable[[str]]):
         # By node and loop id: the name of the last log key that has the loop.
         self._log_names: dict[str, dict[str, str]] = {}
         self._writer = PresenceWriter(
-            store, election.node, election.build_heartbeat, lambda: self.online_count, timing.retry_seconds
+            store,
+            election.node,
+            election.build_heartbeat,
+            lambda: self.online_count,
+            timing.retry_seconds,
+            lambda: election.record.server_count if election.record else 0,
         )
 
     @property

@@ -24,6 +24,7 @@ SHARDS_PER_TRANSACTION = 8
 PUBLISH_INTERVAL_SECONDS = 0.1
 # After a failover, all workers publish at once, and each transaction is sent to each of them.
 INTERVAL_SECONDS_PER_LOOP = 1e-6
+INTERVAL_SECONDS_PER_SERVER = 0.004  # This one also applies while few loops are online, as after a restart.
 # Every hold changes its loop's rest, and every node decodes each shard. So rests wait in a large fleet.
 REST_DELAY_SECONDS_PER_LOOP = 1 / 40_000
 # From this many sessions on, a shard is larger than the key of a logged change and its share of a rewrite.
@@ -47,11 +48,13 @@ class PresenceWriter:
         build_heartbeat: Callable[[], Put],
         count_online_loops: Callable[[], int],
         retry_seconds: float,
+        count_servers: Callable[[], int] = lambda: 1,
     ) -> None:
         self._store = store
         self._prefix = f"{PRESENCE_PREFIX}{node}/"
         self._build_heartbeat = build_heartbeat
         self._count_online_loops = count_online_loops
+        self._count_servers = count_servers
         self._retry_seconds = retry_seconds
         self._shards: dict[int, dict[str, LoopPresence]] = defaultdict(dict)
         self._dirty_shards: dict[int, Priority] = {}
@@ -118,7 +121,9 @@ class PresenceWriter:
             await self._has_changes[Priority.REST].wait()
             shard_count = await self._publish_changes()
             interval_seconds = max(
-                PUBLISH_INTERVAL_SECONDS, INTERVAL_SECONDS_PER_LOOP * self._count_online_loops()
+                PUBLISH_INTERVAL_SECONDS,
+                INTERVAL_SECONDS_PER_LOOP * self._count_online_loops(),
+                INTERVAL_SECONDS_PER_SERVER * self._count_servers(),
             )
             await wait_for_event(self._has_changes[Priority.ALARM], interval_seconds)
             batch_fraction = max(shard_count, self._uses_log) / SHARDS_PER_TRANSACTION

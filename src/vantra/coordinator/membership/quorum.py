@@ -2,8 +2,8 @@
 
 The store is responsive while it answers them in time. Only then do alarms travel fast enough for a guarded
 push. A worker whose store is not responsive sends its agents to other nodes, unless the store is as slow for
-those. Then a move would gain nothing, and the handshakes would add to the load. In a large fleet, a worker
-whose own event loop delays the answers keeps them too, because every worker has to apply every move.
+those. Then a move would gain nothing, and the handshakes would add to the load. In a large fleet, every
+worker applies every move, so late answers from any cause send away only the loops with a guardrail.
 """
 
 import asyncio
@@ -26,21 +26,20 @@ RETRY_TIMEOUT_SHARE = 0.2
 # A write takes up to 7 flushes, so this covers the first answer after a flush has slowed to a second.
 SLOW_TIMEOUT_FACTOR = 3
 LATENCY_SAMPLE_COUNT = 5  # The node of etcd's leader has a few fast answers even on slow disks.
-REQUEST_TURN_COUNT = 8  # The turns of the event loop that a request takes.
-BUSY_TIMEOUT_SHARE = 0.1  # The event loop is busy if those turns take this share of the quorum timeout.
 FASTER_PEER_RATIO = 2  # A responsive peer takes over the agents if its latency is lower by this factor.
 
 
 class QuorumMonitor(Observable[[]]):
-    """Listeners are called when `has_quorum`, `is_responsive` or `is_store_full` changes."""
+    """Listeners are called when `has_quorum`, `is_responsive`, `is_store_full` or `is_lagging` changes."""
 
     def __init__(self, node: str, timing: CoordinatorTiming) -> None:
         super().__init__()
         self.has_quorum = False
         self.is_responsive = False
         self.is_store_full = False
+        self.is_lagging = False  # It has a quorum only through `tolerates_lag`, and delays its loops' alarms.
+        self.tolerates_lag = False
         self.timeout_factor = 1.0
-        self.keeps_sessions_while_busy = False
         self.is_retry_due = False  # The last attempt got no timely answer.
         self._failure_count = 0  # The attempts that have failed or timed out since the last timely answer.
         self._node = node
@@ -50,7 +49,6 @@ class QuorumMonitor(Observable[[]]):
         self._latencies: deque[float] = deque(maxlen=LATENCY_SAMPLE_COUNT)
         self._answered_at = self._timely_at = self._failed_at = -math.inf
         self._shared_at = -math.inf  # When the peers last confirmed that they are no faster.
-        self._busy_at = -math.inf
         self._has_late_request = asyncio.Event()
 
     @property
@@ -84,8 +82,6 @@ class QuorumMonitor(Observable[[]]):
     async def wait_for_request(self, request: asyncio.Task[object]) -> None:
         """Wait until the next attempt is due. `request` continues, so that a slow store can answer it."""
         started_at = asyncio.get_running_loop().time()
-        if self.keeps_sessions_while_busy:
-            self._measure_turns(started_at, REQUEST_TURN_COUNT)
         share = RETRY_TIMEOUT_SHARE if self._failure_count else FIRST_TIMEOUT_SHARE
         await asyncio.wait([request], timeout=share * self.timeout_seconds)
         is_missed = self._timely_at < started_at  # An earlier request's timely answer counts too.
@@ -111,31 +107,25 @@ class QuorumMonitor(Observable[[]]):
         elif 2 * (len(latencies) + 1) > live_node_count:  # A silent majority may be faster.
             self._shared_at = asyncio.get_running_loop().time()
 
-    def _measure_turns(self, started_at: float, remaining_count: int) -> None:
-        event_loop = asyncio.get_running_loop()
-        if event_loop.time() - started_at >= BUSY_TIMEOUT_SHARE * self.timeout_seconds:
-            self._busy_at = event_loop.time()
-        elif remaining_count:
-            event_loop.call_soon(self._measure_turns, started_at, remaining_count - 1)
-
     def _update_state(self, is_store_full: bool) -> None:
         now, seconds = asyncio.get_running_loop().time(), self.timeout_seconds
         # One failure proves nothing: a pause of this process also makes a request time out.
         is_unproven = self._failure_count < 2
         is_timely = now - self._timely_at < seconds or (self.is_responsive and is_unproven)
         slow_seconds = seconds * (1 if self._failed_at > self._answered_at else SLOW_TIMEOUT_FACTOR)
-        is_shared = (
-            now - max(self._shared_at, self._busy_at) < seconds and now - self._answered_at < slow_seconds
-        )
+        is_answering = now - self._answered_at < slow_seconds
+        is_shared = now - self._shared_at < seconds and is_answering
+        is_lagging = self.tolerates_lag and is_answering and not (is_timely or is_shared)
         # A few timely answers do not end a slow period: the other nodes' alarms may still be late.
         is_slow = (
             self.has_quorum
             and not self.is_responsive
             and self.compute_latency() > FIRST_TIMEOUT_SHARE * seconds
         )
-        has_quorum, is_responsive = is_timely or is_shared, is_timely and not is_slow
+        has_quorum, is_responsive = is_timely or is_shared or is_lagging, is_timely and not is_slow
         state = has_quorum, is_responsive, is_store_full
-        if state != (self.has_quorum, self.is_responsive, self.is_store_full):
+        if (*state, is_lagging) != (self.has_quorum, self.is_responsive, self.is_store_full, self.is_lagging):
+            self.is_lagging = is_lagging
             self.has_quorum, self.is_responsive, self.is_store_full = state
             level = logging.INFO if is_responsive and not is_store_full else logging.WARNING
             logger.log(level, "Node %s: has_quorum=%s is_responsive=%s is_store_full=%s", self._node, *state)

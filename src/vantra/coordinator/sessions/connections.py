@@ -170,7 +170,7 @@ class Connections:
         sessions.append(session)
         if len(sessions) > MAX_CONNECTIONS_PER_LOOP:
             self._connections[sessions[0]].disconnect()
-        if self._is_ready():
+        if self._can_serve(session):
             self._configure_session(session)
         else:
             session.send_unacknowledged()
@@ -212,13 +212,21 @@ class Connections:
 
     def _refresh_sessions(self, sessions: Iterable[Session]) -> None:
         for session, connection in [(x, self._connections[x]) for x in sessions]:
-            if self._is_ready() and not session.has_ended:
+            if self._can_serve(session) and not session.has_ended:
                 self._configure_session(session)
             elif session.welcome and session.hello.keeps_stop_session:
                 session.end_service()
                 self._publish_presence(session.hello.loop)
-            elif session.welcome or self._is_ready():  # The agent needs a new session.
+            elif session.welcome or self._can_serve(session):  # The agent needs a new session.
                 connection.disconnect()
+
+    def _can_serve(self, session: Session) -> bool:
+        """A lagging worker would delay a guardrail's alarms, while the senders on other workers push."""
+        if self._services.election.quorum.is_lagging:
+            loop = self._services.plans.fleets.topology.loops.get(session.hello.loop)
+            if loop and has_guardrail(loop):
+                return False
+        return self._is_ready()
 
     def _configure_session(self, session: Session) -> None:
         topology, epoch = self._services.plans.topology, self._services.election.epoch
