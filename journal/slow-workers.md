@@ -12,7 +12,7 @@ At 500,000 loops, cd92071e collapsed before its first hold: all workers were sat
 | Each deadline of an offline guardrail rebuilt all others, and reviewed every guarded resource. | A heap, and only that loop's resources | 5% during the collapse |
 | Every worker applies every change of presence, which was 11% to 14% of its profile. | No intermediate sets and lists, and no second copy of the process ids | A move takes 12 µs instead of 30, a rest 6.5 instead of 14, and a loop 362 bytes instead of 434. |
 | 5,000 closed sockets started a full garbage collection, 400 s later. | Above 1,500 connections, only a peak resident size that has grown by 25% starts one. | See below. |
-| aiohttp's heartbeat restarted a timer for each frame, pinged every 15 s, and kept each closed socket for 60 s. | One scan pings silent agents, on a large worker every 50 s. A closed socket is freed after 10 s. | IDLE_FIGURES |
+| aiohttp's heartbeat restarted a timer for each frame, pinged every 15 s, and kept each closed socket for 60 s. | One scan pings silent agents, on a large worker every 50 s. A closed socket is freed after 10 s. | With a cheaper check of the acknowledgements, an idle worker uses 0.13 and 0.15 cores, against 0.26 and 0.29. Under stalls it uses 0.10 to 0.14. |
 | A process of agents started thousands of handshakes, which all timed out. | At most 128, or 16 for each endpoint | Tested only for its bound |
 | Agents returned to a starved node after 15 s, and were moved at a fixed rate. | On a node of their route they stay 15 s for each 250 sessions. A late worker pauses its moves. | Not measured |
 
@@ -23,6 +23,24 @@ The figures of single workers are from `benchmarks/scale/measure_idle_agents.py`
 The first routing of a fleet closes nearly all sockets of every worker within four minutes. The collapse began 400 s after that, which is the collection's wait for a gap between rounds.
 One takes 0.24 s for 2,000 connections, so we estimate over a second with 5,700 and the fleet's indexes, and twice that on a starved machine. Agents leave after a stall of 1.4 s, and their closed sockets start the next one.
 **That it was the trigger is inferred from these times.** After 2,000 reconnections, a collection found only 266 KB, because closed sockets are freed by their reference counts.
+
+## A cold start
+
+With those changes, 500,000 agents that connected at once still never finished. Each worker spent half of its time on the others' presence, so its heartbeats were late, and it ended all of its sessions.
+In a further attempt, one slow etcd member had the same effect. These changes are tested alone, and were not measured alone on separate machines:
+
+| change | reason |
+| --- | --- |
+| From 40,000 loops on, late answers end only the sessions of loops with a guardrail. | A move helps only a worker that is cut off, and its requests fail. But senders on other workers would push while a lagging one delays an alarm. |
+| Presence is applied in slices of 50 ms. | Reading a buffered watch never yields. Shorter slices would let alarms fall behind while the heartbeats look timely. |
+| A worker publishes at most once in 4 ms for each worker of the cluster. | The interval followed the loops that were online. With few, 88 workers wrote 880 transactions a second, each to 110 watches. |
+| The cluster's limit on handshakes exempts a worker's first 500. | On 25 nodes it is 60 a second, so a failover's 417 would take 7 s. |
+| After two slow failures, an agent pauses for up to 16 s between nodes. | It tried all 25 without a pause. A refused connection does not count, so a stopped node costs nothing. |
+
+We first kept the sessions only if the worker's own event loop was late. That missed the slow member, and kept the guardrails too.
+
+After a restart of all nodes, no worker loaded its state within 150 s. Presence came in pages of 18 MB, and each timeout started it, or the fleet's snapshot, again.
+A failed page or chunk is now repeated, and a page of presence has 128 keys. We had 80 clients load 25 MB of each from one etcd, all on one core: **none finished within 130 s before, and all finish within 66 s.** With 30 clients it took 30 and 24 s.
 
 ## What it costs
 
