@@ -118,3 +118,21 @@ async def test_safety_requests_wait_behind_no_saves_or_reads(latencies, traffic_
         await asyncio.gather(classified.commit([], [PUT]), classified.get("key"))
         assert get_time() - start <= FAST[1] and not burst.done()
         await burst
+
+
+@use_virtual_time
+async def test_member_that_answers_requests_is_probed_only_after_they_stop(latencies, monkeypatch):
+    open_response, methods = EtcdGateway.open_response, []
+
+    def record_method(gateway, endpoint, method, *arguments):
+        methods.append(method)
+        return open_response(gateway, endpoint, method, *arguments)
+
+    async with open_store() as store:
+        monkeypatch.setattr(EtcdGateway, "open_response", record_method)
+        for _ in range(50):
+            await store.get("key")
+            await asyncio.sleep(0.2)
+        assert "kv/range" not in methods
+        await asyncio.sleep(0.35)
+        assert methods[-1] == "kv/range"

@@ -265,7 +265,7 @@ class EtcdStore:
                                 endpoint, method, request, reply_type, timeout_seconds, is_slow
                             )
                     self._selector.record_header(endpoint, reply.header, minimum_revision)
-                    self._selector.latencies.record_answer(sent_at)
+                    self._selector.record_answer(endpoint, sent_at)
                     return reply
                 except RequestAbortedError:
                     if loop.time() >= deadline or not is_idempotent:

@@ -13,6 +13,7 @@ from vantra.store.etcd_routing import RequestRouter
 from vantra.store.interface import StoreAccessError, StoreError, StoreUnavailableError
 
 PROBE_INTERVAL_SECONDS = 0.5
+MIN_PROBE_DELAY_SECONDS = 0.01  # A timer may fire slightly early.
 PROBE_TIMEOUT_SECONDS = 1.5
 RETRY_SECONDS = 0.1
 # A new leader applies at once what its predecessor replicated. A write that takes longer was probably lost.
@@ -73,6 +74,7 @@ class EndpointSelector:
         self._errors: dict[str, str] = {}
         self._failure_times: dict[str, float] = {}  # By endpoint.
         self._probe_times: dict[str, float] = {}  # By endpoint: when its pending probe was sent.
+        self._request_times: dict[str, float] = {}  # By endpoint: when its last answered request was sent.
         self._denials: dict[str, str] = {}  # By endpoint, until it answers.
         self._monitors: list[asyncio.Task[None]] = []
 
@@ -167,6 +169,11 @@ class EndpointSelector:
             self._raft_term = header.raft_term
             self._abort_requests()
 
+    def record_answer(self, endpoint: str, sent_at: float) -> None:
+        """An answered request needed a quorum, so it postpones the selected member's next probe."""
+        self._request_times[endpoint] = sent_at
+        self.latencies.record_answer(sent_at)
+
     async def close(self) -> None:
         await self.router.close()
         for monitor in self._monitors:
@@ -201,6 +208,10 @@ class EndpointSelector:
             now = asyncio.get_running_loop().time()
             # If the selected member is late, the others show whether the whole store is.
             is_late = now - self._probe_times.get(self._selected or "", now) > PROBE_INTERVAL_SECONDS
+            wait_seconds = self._request_times.get(endpoint, -math.inf) + PROBE_INTERVAL_SECONDS - now
+            if self._selected == endpoint and wait_seconds > MIN_PROBE_DELAY_SECONDS:
+                await self._wait_for_deselection(wait_seconds)
+                continue
             if is_preferred or is_late or self._selected in (None, endpoint):
                 self._probe_times[endpoint] = now
                 try:
@@ -214,9 +225,12 @@ class EndpointSelector:
             if self._selected is None:
                 await asyncio.sleep(RETRY_SECONDS)
             else:
-                with suppress(TimeoutError):
-                    async with asyncio.timeout(PROBE_INTERVAL_SECONDS):
-                        await self._needs_selection.wait()
+                await self._wait_for_deselection(PROBE_INTERVAL_SECONDS)
+
+    async def _wait_for_deselection(self, timeout_seconds: float) -> None:
+        with suppress(TimeoutError):
+            async with asyncio.timeout(timeout_seconds):
+                await self._needs_selection.wait()
 
     async def _wait_for_slow_member(self, endpoint: str) -> None:
         """Select a member whose probes all time out, if no other is faster. Its answer extends them."""
