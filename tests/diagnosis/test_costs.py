@@ -51,6 +51,18 @@ def test_removable_harm_is_what_clipping_to_the_limit_would_end():
 
 
 async def test_command_shows_the_cost_beside_the_removable_harm(costly_server, run_command):
+    node = costly_server.coordinator
+    repository, sender = (
+        node.diagnoses.repository,
+        (await node.fleets.load_current()).topology.loops["sender"],
+    )
+    record, _ = await repository.load_diagnosis("sender")
+    operation, _ = await repository.load_operation("sender")
+    # The tuner follows its limit, so its own trials may have no removable harm.
+    log = TrialLog(
+        "sender", operation.updated_at + 15, [operation.updated_at], {"load": [0.4], "mode": [0.0]}
+    )
+    await repository.save_operation(update_operation(record, operation, log, sender, 15.0), [], [])
     [row] = (await costly_server.operator.get("/v1/harms", loop="first"))["items"]
     assert 0 < row["removable_harm"] <= row["mean_harm"]
     text = " ".join((await run_command("costs", "--loop", "first")).split())

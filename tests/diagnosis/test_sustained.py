@@ -10,6 +10,7 @@ from vantra.diagnosis.cases import Case
 from vantra.diagnosis.corners import list_covering_orthants
 from vantra.diagnosis.operation import update_operation
 from vantra.experiment.lag import Lag
+from vantra.protocol.diagnoses import Tolerance
 from vantra.protocol.records import TrialLog
 
 SEEDS = range(0, 800, 100)
@@ -108,6 +109,43 @@ def test_limits_hold_for_an_interaction_on_opposite_sides(a_sign, b_sign):
         assert max(itertools.starmap(compute_effect, corners)) <= 1.25 * MIN_EFFECT
         # The curves of single parameters lack the interaction.
         assert compute_harm_in_operation(diagnosis, sender, a=0.35 * a_sign, b=b_sign).harmful_share == 1
+
+
+def test_limits_hold_for_an_interaction_that_is_too_small_to_fail_the_first_check():
+    """It raises the harm at the single parameters' limits to about 1.5 tolerances."""
+
+    def compute_effect(a, b):
+        return 4 * max(a, 0) + 2.5 * max(a, 0) * max(-b, 0)
+
+    limits = [diagnose_response(compute_effect, create_sender("ab"), seed=seed)[0].limits for seed in SEEDS]
+    assert max(compute_effect(a.high, b.low) for a, b in limits) <= 1.25 * MIN_EFFECT
+
+
+def test_failed_corner_narrows_only_the_parameter_whose_own_limit_is_too_wide():
+    experiments = []
+
+    def hide_harm_from_scan(experiment, times, values):
+        experiments.append(experiment)
+        for pulse, push in zip(experiment.pulses, experiment.push_values, strict=True):
+            if len(experiments) == 1:
+                values[(pulse.start < times) & (times < pulse.end)] -= 20 * max(push.get("a", 0), 0)
+
+    a, b = diagnose_response(
+        lambda a, b: 40 * max(a, 0),
+        create_sender("ab"),
+        tolerances=(Tolerance("c", 10.0),),
+        edit_readings=hide_harm_from_scan,
+    )[0].limits
+    assert (0 < 40 * a.high <= 1.25 * 10, b.is_narrowed) == (True, False)
+
+
+def test_small_interaction_narrows_only_the_parameter_that_harms_alone():
+    def compute_effect(a, b):
+        return 40 * max(a, 0) + 8 * (a > 0 > b)
+
+    diagnosis, _ = diagnose_response(compute_effect, create_sender("ab"), tolerances=(Tolerance("c", 20.0),))
+    a, b = diagnosis.limits
+    assert (0.7 * 20 < compute_effect(a.high, b.low) <= 1.25 * 20, b.is_narrowed) == (True, False)
 
 
 @pytest.mark.parametrize("names", ["ab", "abc", "abcdefghijkl"])

@@ -3,8 +3,9 @@
 1. Scan every side of every parameter at fixed levels.
 2. Measure where the limits are uncertain.
 3. Push the parameters to their limits together, in every combination of two parameters' sides, without a
-   third that helps. A corner that exceeds a tolerance is treated like a side, and its limit scales all of
-   its parameters.
+   third that helps. If a corner exceeds a tolerance, measure its harmful sides alone again. If it still
+   does, narrow those sides by a small excess. With a larger one, it is treated like a side, and its limit
+   scales all of its parameters.
 4. If a harm of the verdict has not shown, it may be slower than expected: repeat it with longer pulses.
 5. Sustain a push at the limits, as `sustained.py` describes.
 6. Check the limits against what those fits leave out, as `raw_check.py` describes.
@@ -12,6 +13,7 @@
 
 import itertools
 import math
+from collections import Counter
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from enum import Enum
 from typing import NamedTuple
@@ -26,6 +28,7 @@ from vantra.diagnosis.corners import (
     find_worst_sides,
     list_covering_orthants,
     list_harmful_orthants,
+    offset_excess,
     scale_levels,
 )
 from vantra.diagnosis.counters import unwrap_counters
@@ -38,7 +41,7 @@ from vantra.diagnosis.limits import (
     Limit,
     compute_allowance,
     exceeds_tolerance,
-    is_check_ambiguous,
+    may_exceed_margin,
 )
 from vantra.diagnosis.outliers import MIN_EXCURSION_SCORE, SplitRecording, add_error_codes, split_recordings
 from vantra.diagnosis.raw_check import RawCheck
@@ -58,8 +61,11 @@ MIN_REFINEMENT_PULSE_COUNT = 6
 PULSE_LOSS_FACTOR = 0.25
 MAX_CORRECTED_UNIT_FRACTION = 0.6  # Three standard errors of one sustained hold's estimate below 1.
 MIN_PULSE_GAIN = 6.0  # The expected reduction of a limit's variance, in squared levels.
-# A corner gets the first number of pulses, and each further one while its check is ambiguous.
-CHECK_PULSE_COUNTS = (2, 6, 14)
+# A corner gets the first number of pulses, and each further one until its check fails or bounds its harm.
+# At the default tolerance, the last makes a check fail from the margin of a limit on.
+CHECK_PULSE_COUNTS = (2, 6, 14, 24, 48)
+# Before a failed corner shrinks, each harmful side needs this many pulses within this fraction of its limit.
+VERIFICATION_PULSE_COUNT, NEARBY_LEVEL_FRACTION = 6, 0.2
 # Per target, for single pushes and again for joint ones.
 MAX_REFINEMENT_COUNT = 6
 # The trials by which successive searches for a harm extend the time constant. The last is that of C2.
@@ -182,6 +188,7 @@ class Assessment:
         self._raw_recordings = {(x.receiver, x.tokens[0]): x for x in recordings}
         self._recordings = remove_error_codes(case.targets, unwrap_counters(case.targets, recordings))
         self._abandoned = abandoned
+        self._corners: list[Direction] = []
         self._fits = fits or FitCache()
         self._split_recordings: dict[Target, list[SplitRecording]] = {}
         # The same recordings must give the same corners, or their checks would be repeated.
@@ -340,7 +347,8 @@ class Assessment:
         for target in targets:
             recorded = self._list_recorded_pushes(target, is_joint)
             missing = tuple(x for index in range(count) for x in pushes if x and recorded.count(x) <= index)
-            if missing and len(recorded) < count * len(pushes) + self._get_pulse_budget():
+            budget = count * len(pushes) + self._get_pulse_budget()
+            if missing and self._count_budgeted_pulses(target, is_joint) < budget:
                 groups.setdefault(missing, []).append(target)
         for missing, group in groups.items():
             self._add_request(group, missing)
@@ -358,6 +366,11 @@ class Assessment:
             ]
         return [x for x in pushes if self.count_pulses(target, x) < 2]
 
+    def _count_budgeted_pulses(self, target: Target, is_joint: bool) -> int:
+        """The checks of the corners have their own limit, in `CHECK_PULSE_COUNTS`."""
+        checks = Counter(dict.fromkeys(self._corners, CHECK_PULSE_COUNTS[-1]))
+        return (Counter(self._list_recorded_pushes(target, is_joint)) - checks).total()
+
     def _get_pulse_budget(self) -> int:
         budget = MAX_REFINEMENT_COUNT * REFINEMENT_PULSE_COUNT
         return min(budget, self.case.sender.max_pushes_per_day or budget)
@@ -369,7 +382,7 @@ class Assessment:
             for limit in limits
             for target in limit.uncertain_targets
             if target.receiver not in self._abandoned
-            and len(self._list_recorded_pushes(target, is_joint)) < budget
+            and self._count_budgeted_pulses(target, is_joint) < budget
         ]
         for lags in split_by_lag({target: self.lags[target] for target in targets}):
             ranked = [item for limit in limits for item in limit.rank_pushes(lags, REFINEMENT_PULSE_COUNT)]
@@ -384,27 +397,54 @@ class Assessment:
             self.case, harmful_orthants, find_masking_sides(self.curves, self.levels)
         )
         corners = [x for x in dict.fromkeys(build_corner(x, self.levels) for x in orthants) if len(x) > 1]
-        targets = self.measured_targets if corners else []
+        self._corners, targets = corners, self.measured_targets if corners else []
         self._request_missing(corners, CHECK_PULSE_COUNTS[0], targets, is_joint=True)
         self.joint_estimates = {x: self._estimate_joint_effects(x) for x in targets}
-        # A sustained push checks a target's harmful corners anyway.
-        sustained_targets = {build_corner(x, self.levels): group for x, group in harmful_orthants.items()}
         for corner in [] if self.requests else corners:
-            self._repeat_ambiguous_checks(
-                corner, [x for x in targets if x not in sustained_targets.get(corner, ())]
-            )
-        limits = [Limit(corner, self._fit_failed_checks(corner), {}, MAX_LEVEL) for corner in corners]
-        self._request_refinement(limits, is_joint=True)
+            self._repeat_ambiguous_checks(corner, targets)
+        failures = {corner: self._fit_failed_checks(corner) for corner in corners}
+        offsets = []
+        for target in targets:
+            failed_corners = [x for x, curves in failures.items() if target in curves]
+            self._verify_single_limits(target, failed_corners)
+            for corner in failed_corners:
+                result = self.joint_estimates[target].get_results().get(corner)
+                if result and (levels := offset_excess(target, self.curves[target], corner, *result)):
+                    offsets.append((levels, target))
+                    del failures[corner][target]
+        limits = [Limit(corner, curves, {}, MAX_LEVEL) for corner, curves in failures.items()]
+        if not self.requests:
+            self._request_refinement(limits, is_joint=True)
         for limit in limits:
             self._lower_levels(scale_levels(limit.direction, limit.level), limit.cause)
+        for levels, target in offsets:
+            self._lower_levels(levels, target)
+
+    def _verify_single_limits(self, target: Target, failed_corners: Sequence[Direction]) -> None:
+        """Push the harmful sides of `failed_corners` alone to their limits, unless pulses were made there.
+
+        If one of those limits is too wide, scaling a whole corner would narrow harmless parameters too.
+        """
+        sides = {side for corner in failed_corners for side in split_sides(corner)}
+        pushes, recorded = [], self._list_recorded_pushes(target, False)
+        for side in sorted(sides & find_worst_sides(target.goal, self.curves[target], self.max_level).keys()):
+            level, levels = self.levels[side], [find_level(side, x) for x in recorded]
+            count = sum(abs(x - level) <= 1 + NEARBY_LEVEL_FRACTION * level for x in levels if x)
+            pushes += [scale_direction(side, level)] * (VERIFICATION_PULSE_COUNT - count)
+        if pushes and len(recorded) < MAX_SCAN_COUNT * len(self.case.sides) + self._get_pulse_budget():
+            self._add_request([target], pushes)
 
     def _repeat_ambiguous_checks(self, corner: Direction, targets: Iterable[Target]) -> None:
         groups: dict[int, list[Target]] = {}
+        max_count = max(
+            self._get_pulse_budget(), CHECK_PULSE_COUNTS[2]
+        )  # A daily limit makes more take days.
         for target in targets:
             recorded_count = self._list_recorded_pushes(target, True).count(corner)
-            count = next((x for x in CHECK_PULSE_COUNTS if x > recorded_count), None)
+            count = next((x for x in CHECK_PULSE_COUNTS if recorded_count < x <= max_count), None)
             checks = self.joint_estimates[target].get_results()
-            if count and corner in checks and is_check_ambiguous(target, *checks[corner]):
+            expected = self._sum_curves(target, scale_levels(corner, MAX_LEVEL))
+            if count and corner in checks and may_exceed_margin(target, *checks[corner], expected):
                 groups.setdefault(count - recorded_count, []).append(target)
         for count, group in groups.items():
             self._add_request(group, [corner] * count)
@@ -449,9 +489,12 @@ class Assessment:
     def _predict_effect(self, target: Target, effect: Effect, level: int) -> float:
         """Return the sum of the single parameters' curves under the probe of `effect`."""
         sides = split_sides(self.case.probes[effect.probe_index])
-        return target.tolerance * float(
-            sum(np.median(self.curves[target][x].samples[:, min(level, self.max_levels[x])]) for x in sides)
-        )
+        return self._sum_curves(target, {x: min(level, self.max_levels[x]) for x in sides})
+
+    def _sum_curves(self, target: Target, levels: Mapping[Direction, int]) -> float:
+        """Return the effect without an interaction. `levels` are by side."""
+        medians = (np.median(self.curves[target][x].samples[:, level]) for x, level in levels.items())
+        return target.tolerance * float(sum(medians))
 
     def _list_missing_harm(self, target: Target) -> list[Direction]:
         """Return the single pushes of a probe whose harm in the verdict the curves do not reproduce."""

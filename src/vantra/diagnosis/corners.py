@@ -10,12 +10,14 @@ import numpy as np
 
 from vantra.diagnosis.cases import Case, Target, compute_harm
 from vantra.diagnosis.curves import Curve
-from vantra.diagnosis.directions import Direction, build_direction, scale_direction, split_sides
+from vantra.diagnosis.directions import MAX_LEVEL, Direction, build_direction, scale_direction, split_sides
 
 # A side does harm if its curve does so with at least this probability.
 HARM_PROBABILITY = 0.95
 # In tolerances. A smaller helpful effect is within the standard error of a joint check.
 MIN_MASKING_EFFECT = 0.5
+# Of the single sides' harm at a corner. Offsetting a larger excess would leave those sides little range.
+MAX_OFFSET_FRACTION = 0.75
 
 
 def build_corner(orthant: Direction, levels: Mapping[Direction, int]) -> Direction:
@@ -41,6 +43,25 @@ def find_worst_sides(
             harms[side] = float(np.median(samples))
     worst = {side[0][0]: side for side in sorted(harms, key=harms.__getitem__)}
     return {side: harms[side] for side in worst.values()}
+
+
+def offset_excess(
+    target: Target, curves: Mapping[Direction, Curve], corner: Direction, effect: float, error: float
+) -> dict[Direction, int]:
+    """Return levels of the harmful sides that bring a measured `corner` back to the tolerance, or none.
+
+    Less harm from those sides offsets an interaction whichever sides cause it, and spares the others.
+    """
+    sign = np.sign(effect)  # A channel without a goal is harmed in either direction.
+    harms = {
+        side: np.maximum.accumulate(sign * curves[side].compute_medians()[: level + 1])
+        for side, level in scale_levels(corner, MAX_LEVEL).items()
+        if np.quantile(sign * curves[side].samples[:, level], 1 - HARM_PROBABILITY) > 0
+    }
+    excess, total = (abs(effect) + error) / target.tolerance - 1, sum(float(x[-1]) for x in harms.values())
+    if not 0 < excess <= MAX_OFFSET_FRACTION * total:
+        return {}
+    return {side: int((x <= (1 - excess / total) * x[-1]).sum()) - 1 for side, x in harms.items()}
 
 
 def list_harmful_orthants(

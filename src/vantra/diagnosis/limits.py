@@ -21,6 +21,8 @@ MAX_LOST_FRACTION = 0.2
 HARMLESS_FRACTION = 0.9
 # A correct limit puts a corner at the tolerance, so a check fails only this many standard errors above it.
 CHECK_STANDARD_ERRORS = 2.5
+# A joint check is repeated until its harm is this many standard errors below the margin of a limit.
+BOUND_STANDARD_ERRORS = 1.3
 # Of a verdict's harm. The curves may miss this much, because real curves' ends scatter by up to 6%.
 MIN_EXCESS_FRACTION = 0.08
 
@@ -131,6 +133,16 @@ def is_check_ambiguous(target: Target, effect: float, error: float) -> bool:
     return harm > max(EXCEEDANCE_PROBABILITIES) * target.tolerance and not exceeds_tolerance(
         target, effect, error
     )
+
+
+def may_exceed_margin(target: Target, effect: float, error: float, expected_effect: float) -> bool:
+    """Return whether a check has neither failed nor shown that its harm is within the margin of a limit.
+
+    A harm below that of `expected_effect`, the sum of the single parameters' curves, is probably noise.
+    """
+    harm = float(compute_harm(target.goal, np.array([effect, expected_effect])).max())
+    is_bounded = harm + BOUND_STANDARD_ERRORS * error <= max(EXCEEDANCE_PROBABILITIES) * target.tolerance
+    return not (is_bounded or exceeds_tolerance(target, effect, error))
 
 
 def compute_allowance(harms: FloatArray) -> float:
