@@ -201,6 +201,20 @@ def test_harm_that_starts_later_during_the_diagnosis_gives_no_complete_limit(
         assert limit.high < 0.05 and limit.is_complete
 
 
+@pytest.mark.parametrize("sign", [1, -1])
+def test_harm_that_starts_slightly_later_during_the_diagnosis_narrows_the_limit(plant, sign):
+    plant.effects["first"] = lambda load: 200 * max(sign * load - 0.3, 0)
+
+    @plant.run_script
+    async def run_test():
+        await plant.run_sweep()
+        plant.effects["first"] = lambda load: 200 * max(sign * load - 0.34, 0)
+        await plant.run_diagnosis()
+        limit = await plant.get_limit()
+        assert limit.is_complete
+        assert 0.25 < (limit.high if sign > 0 else -limit.low) <= 0.3 + 2.5 / 200
+
+
 def test_harm_that_starts_earlier_in_a_later_sweep_outdates_the_limit(plant):
     plant.effects["first"] = lambda load: 60 * max(load - 0.15, 0)
 

@@ -16,8 +16,9 @@ None of their 133 harmful effects was newly marked. The largest excess that was 
 
 **What failed.** A margin of 4%, with which those simulations ran. On real processes, the ends of curves for a constant harm of 300 lay from 3% below it to 5% above, and one such limit was incomplete.
 
-**Not built.** Moving the limit by the difference over the slope. It is safe only if the slope has stayed, which the one push of a verdict cannot show.
+**Later.** Any threshold fails by chance: an onset that moved by 10% measured below 7.5% in about 1 of 13 draws. From 4% on, a complete limit now moves by the difference, plus two errors, over the slope.
+That is safe only if the slope has stayed, which the one push of a verdict cannot show, so a larger difference still makes the result incomplete.
 
-**Left.** A threshold that moves without changing the harm at the extreme leaves no evidence in any verdict. One that changes it by under 8% is accepted too, and can add that much harm at the limit.
+**Left.** A threshold that moves without changing the harm at the extreme leaves no evidence in any verdict. One that changes it by under 4% is accepted too, and can add that much harm at the limit.
 
 **Tests.** From `test_harm_that_starts_later_during_the_diagnosis_gives_no_complete_limit` on, in `tests/fleet/test_understated_curves.py`.

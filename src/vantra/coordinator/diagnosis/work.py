@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
-from vantra.coordinator.diagnosis.curve_bounds import mark_understated_receivers
+from vantra.coordinator.diagnosis.curve_bounds import mark_understated_receivers, narrow_understated_limits
 from vantra.coordinator.diagnosis.selection import Couplings
 from vantra.coordinator.diagnosis.service import DiagnosisService
 from vantra.coordinator.diagnosis.shares import has_smaller_share
@@ -287,6 +287,7 @@ class DiagnosisWork:
         outgoing = self._couplings.outgoing[diagnosis.sender]
         couplings = {verdict.receiver: verdict for verdict in outgoing}
         diagnosis = mark_understated_receivers(fleet.topology, diagnosis)
+        diagnosis = narrow_understated_limits(fleet.topology, diagnosis)
         previous, guard = await repository.load_diagnosis(diagnosis.sender)
         is_previous_outdated = previous is not None and (
             is_outdated(fleet, previous, outgoing) or has_smaller_share(diagnosis, previous)
