@@ -54,7 +54,7 @@ class Hold:
     def draw_noise(self, seed):
         return np.random.default_rng(seed).normal(size=len(self.times))
 
-    def is_cleared(self, channel, values, explorers=(), has_train=False):
+    def is_cleared(self, channel, values, explorers=(), has_train=False, is_confirmed=False):
         """Add a segment with `values` to `channel`, and return whether the first test is then cleared."""
         segments, senders = channel.model.segments, range(len(self.edges))
         tables = (
@@ -67,6 +67,9 @@ class Hold:
         segments.append(
             Segment(1e4 * len(segments), 100.0, *(x.tobytes() for x in tables), [0.0], explorers, [])
         )
-        pairs = [PairEvidence(str(x), 0.0) for x in range(1 + channel.tests["sender"].max())]
+        pairs = [
+            PairEvidence(str(x), 0.0, is_confirmed=is_confirmed)
+            for x in range(1 + channel.tests["sender"].max())
+        ]
         update_tests(channel, set(senders), PairContext(pairs, {}, senders, senders if has_train else (), {}))
         return not channel.mark_uncleared(channel.planned_ranges)[0]

@@ -138,3 +138,11 @@ def test_only_a_long_rise_with_resets_to_zero_is_recognized(values, is_counter):
 def test_refuted_counter_is_not_recognized_again_at_once():
     evidence = update_counter_evidence(CounterEvidence(True), 100 + np.sin(np.arange(50.0)))
     assert not evidence.is_counter and not update_counter_evidence(evidence, np.arange(100.0)).is_counter
+
+
+@pytest.mark.parametrize(("start", "quantum"), [(48_000.0, 0.01), (3e9, 0.1), (2.0**52, 1.0)])
+def test_equal_steps_of_a_large_counter_give_equal_rates(start, quantum):
+    """Rates that differ in their last digits hide the quantum, and its usual values pass for error codes."""
+    steps = np.random.default_rng(0).integers(22, 26, 60)
+    rates = compute_rates(15.0 * np.arange(60), start + quantum * steps.cumsum())[1:]
+    assert np.unique(rates) == pytest.approx(quantum * np.arange(22, 26) / 15)

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from scipy.special import logsumexp, ndtr, ndtri, softmax
 
 from vantra.detection.channel import CERTAIN_SCORE, VISIBLE_SCORE, ChannelState
+from vantra.detection.model.events import list_edges
 from vantra.detection.model.own_lag import OwnLag
 from vantra.detection.model.pooling import TUNER_MEAN_FRACTION, LookEquations
 from vantra.detection.model.regression import SegmentFit
@@ -36,6 +37,9 @@ SLOW_TRIALS = 20
 # the effect, so neither does this limit. See journal/bugs/detection/W4.md.
 MIN_SLOW_PART_PROBABILITY = 0.1
 MIN_EXPECTED_INCREASE = 0.001
+# The least error of the part of a slow response that no push has reached. It rests on the shape alone, and
+# a controller that rejects a push looks like the start of a large opposite part.
+EXTRAPOLATION_ERROR_FRACTION = 0.25
 # A grid is narrowed by `ZOOM_FACTOR` while one time constant has this share of its posterior.
 MAX_CELL_SHARE = 0.6
 ZOOM_FACTOR = 2.5
@@ -248,6 +252,12 @@ def _list_own_shapes(own: OwnLag) -> list[tuple[StepResponse | None, float]]:
     return list(zip(shapes, softmax(-(_GAIN_SCORES**2) / 2).tolist(), strict=True))
 
 
+def _list_longest_pushes(fits: Sequence[SegmentFit], sender: int, probe_count: int) -> FloatArray:
+    """Return the width in seconds of each probe's longest pulse."""
+    edges = (np.vstack([list_edges(x.segment, sender, probe) for x in fits]) for probe in range(probe_count))
+    return np.array([np.diff(x).max(initial=0.0) for x in edges])
+
+
 def size_response(
     channel: ChannelState,
     fits: Sequence[SegmentFit],
@@ -281,7 +291,10 @@ def size_response(
     # The best lag stands for all of them, so a slow part has the odds of its prior times what it gains there.
     total = float(logsumexp(posterior))
     log_prior = math.log(SLOW_PART_ODDS) + total - single.log_likelihoods[best]
-    slow = sizer.fit_slow_parts(lag, np.abs(single.effects[best]), log_prior, total)
+    # The rebound of a response that a controller rejects can fit a single, delayed lag best.
+    fast_lags = [lag, own_lag] if lag.delay > own_lag.delay + 2 * channel.trial_seconds else [lag]
+    parts = (sizer.fit_slow_parts(x, np.abs(single.effects[best]), log_prior, total) for x in fast_lags)
+    slow = _Shapes(*map(np.concatenate, zip(*parts, strict=True)))
     probabilities = softmax(np.append(posterior, slow.log_likelihoods + slow.log_priors))
     slow_probabilities = probabilities[len(single.lags) :]
     if not is_confirmed:
@@ -308,6 +321,9 @@ def size_response(
         totals = np.average(slow.effects, axis=0, weights=slow_probabilities)
         errors = np.maximum(errors, np.abs(totals - effects) / 2)
         slow_seconds = float(slow.lags[slow_probabilities.argmax(), 1, 0])
+        widths = _list_longest_pushes(fits, sender, len(sizes))
+        remainders = np.abs(slow.effects - single.effects[best]) * np.exp(-widths / slow.lags[:, 1, :1])
+        errors = np.maximum(errors, EXTRAPOLATION_ERROR_FRACTION * slow_probabilities @ remainders)
     # Averaging leaves this part of a rounding error: the first harmonic of its sawtooth, damped by the noise.
     sensor = channel.model.sensor
     errors = np.hypot(errors, sensor.quantum / math.pi * math.exp(-2 * (math.pi * sensor.dither) ** 2))

@@ -27,6 +27,8 @@ MIN_RAMP_RATIO = 0.75
 # A jump of a level exceeds the median of this many changes, plus `min_effect`, by this factor.
 JUMP_WINDOW_LENGTH, JUMP_FACTOR = 5, 5.0
 RISE_TRIALS = 4
+# A cycling response reverses this often within a pulse, by this fraction of its peak in one trial.
+MIN_REVERSAL_COUNT, MIN_CYCLE_FRACTION = 3, 0.2
 FINAL_PART_COUNT = 10  # In the last of these parts, each pulse of a ramp keeps half of the mean rate.
 
 
@@ -115,6 +117,16 @@ def count_step_attempts(channel: ChannelState, key: tuple[int, int]) -> int:
     return sum(bool(_find_first_pulse(channel, x, key)[0]) for x in channel.model.segments)
 
 
+def _is_cycling(means: FloatArray, errors: FloatArray) -> bool:
+    """Return whether the mean response keeps reversing by a large part of its size, as behind a breaker."""
+    steps = np.diff(means)
+    min_steps = np.maximum(
+        SIGNIFICANT_SCORE * np.hypot(errors[1:], errors[:-1]), MIN_CYCLE_FRACTION * np.abs(means).max()
+    )
+    signs = np.sign(steps[np.abs(steps) > min_steps])
+    return bool(np.count_nonzero(np.diff(signs)) >= MIN_REVERSAL_COUNT)
+
+
 def measure_step(channel: ChannelState, key: tuple[int, int]) -> StepSize | None:
     """Return the response to the sender and probe `key`; None with fewer than two step tests."""
     seconds, rows = compute_step_seconds(channel), []
@@ -134,6 +146,10 @@ def measure_step(channel: ChannelState, key: tuple[int, int]) -> StepSize | None
     min_variance = max(float(np.mean(neutral_changes**2)), 2 * channel.quiet_scale**2)
     means = changes.mean(axis=0)
     errors = np.sqrt(np.maximum(changes.var(axis=0, ddof=1), min_variance) / len(rows))
+    if _is_cycling(means, errors):  # Its last reading and its peak depend on the phase.
+        tail = changes[:, len(means) // 2 :]
+        error = math.sqrt(tail.mean(axis=1).var(ddof=1) / len(rows) + tail.var() / tail.shape[1])
+        return StepSize(float(tail.mean()), error, math.sqrt(min_variance), seconds, len(rows), None, True)
     peak, last = int(np.argmax(np.abs(means) - SIGNIFICANT_SCORE * errors)), len(means) - 1
     is_rejected = means[last] / (means[peak] or math.inf) < MAX_REJECTED_FRACTION
     index = peak if is_rejected and abs(means[peak]) > SIGNIFICANT_SCORE * errors[peak] else last

@@ -118,9 +118,18 @@ def _find_counted_seconds(
     return best if sum_residuals(best) < MAX_RESIDUAL_FRACTION * sum_residuals(seconds) else seconds
 
 
+def _compute_changes(values: FloatArray) -> FloatArray:
+    """Return the differences of finite `values`, without the digits that their rounding errors determine.
+
+    Equal steps of a decimal counter would otherwise differ, which hides the quantum of its rate.
+    """
+    error = 4 * np.spacing(np.abs(values).max(initial=1.0))
+    return np.round(np.diff(values), max(int(-np.log10(error)), 0))
+
+
 def compute_rates(times: FloatArray, values: FloatArray) -> FloatArray:
     """Return the increase per second before each reading, or NaN where it is unknown."""
-    rates, changes, intervals = np.full(len(values), np.nan), np.diff(values), np.diff(times)
+    rates, changes, intervals = np.full(len(values), np.nan), _compute_changes(values), np.diff(times)
     if len(changes):
         usual_interval = float(np.median(intervals))
         is_valid = mark_valid_changes(values) & (intervals < MAX_INTERVAL_RATIO * usual_interval)

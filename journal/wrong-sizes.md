@@ -1,0 +1,35 @@
+# The causes of wrong sizes
+
+## Problem
+
+The contract cases had more sizes off by over 25% than in release 0.4.0: 38 and 24 of 630, against 21 and 16. The stated errors were equal, so we had suspected noise.
+Listing each coupling of both versions on the same seeds showed otherwise. The excess consisted of a few sizes at a fifth to a third of the truth, all of slow or delayed responses.
+We then replayed each such sweep and printed the pair's state after every round. The [infrastructure plants](../benchmarks/infrastructure/plants.py) were traced in the same way.
+
+## Causes
+
+| symptom | cause | change |
+| --- | --- | --- |
+| A lag of 240 or 600 s was listed as a rate. | One failed train made the response misdescribed. Within a step test of 300 s, such a lag resembles a ramp. | A lag beyond 10 trials may fail one train, like a shape. A fitted lag that settles and predicts the step tests overrides their ramp. |
+| 16 was listed as 2.6, behind a delay of 300 s. | The step tests ended before the response began, and replaced its size. | Such a response gets none. |
+| A mean of 30 was listed as a spread of 21. | Beside an unknown explorer, one look suggested a spread. Later fits then gave its readings little weight and fitted no mean, and the mean's edges sustained the spread. | A spread must remain after one constant mean is removed from all looks. Its evidence still prevents a clearance. The fit is repeated without it. |
+| A counter's rate of -0.33 was listed as -0.077 ± 0.004. | Differences of readings near 48,000 varied in their last digits. That hid the quantum, so ordinary values passed for error codes, and only their rate was sized. | Differences are rounded to the digits that the readings determine. |
+| A circuit breaker's mean of -60 was listed as -98.5 ± 0.1. | Step tests read the cycle at one phase, and all had the same. | A response that reverses three times has the mean of the pulse's second half. |
+| A peak of -1.5 that a PI controller rejects was listed as +6.0 ± 0.5. | Pushes of 75 s were extrapolated to an opposite slow part, or the rebound was fitted as a delayed response. The error was too small to request longer pushes. | The error is at least a quarter of the part that no push has reached. A slow part is also fitted beside the own lag. |
+
+## Rejected: sizing trains for weak effects
+
+Shorter confirmations have raised the median error of an effect of `min_effect` from about 15% to 17%. [This diff](weak-sizing.diff) gives every confirmed effect with an error of over 15% up to three trains.
+Their errors fell to 14%, but the seven weak cases of one seed held 10% longer. A quarter of a default fleet's couplings would get such trains, which we estimate at 3% of its held time.
+The first change above had already closed the gap without it: 21 of 630 against the release's 25, on two seeds that had not been looked at.
+
+## Not changed
+
+**The heaters.** A slow effect of 1.50 was once sized as 1.94 ± 0.14. The fit had a lag of 224 s, where the plant has 174. The response is of third order, and decays of the own loop of ten times its size overlap it, so the readings determine its slope better than its level.
+Over 43 seeds, the 172 effects are 4.5% too large on average, and 9% off, with stated errors of 8%. Ten lie beyond two errors, and four beyond 25%. So that run is the tail of a nearly calibrated estimate.
+Pushes of over 600 s were no better than shorter ones. Two of the four had an oscillation as their own shape, and improved without it, but the reported run had none.
+
+**Slow falls.** With a fall of 60 trials, 1 of 60 responses was listed at half of its size, and the others were within 22%. Two failed trains had led to step tests, which began before the response to the sender's trials had decayed.
+They measured the change from that level, and listed its further decay as an effect of the other probe. Discarding them would leave the raw estimate, which was a quarter of the size.
+
+**A probe with its own shape has no slow part.** Behind the PI controller, such a probe was listed as 1.89 ± 0.05, where its peak is 1.5 and its steady state 1.0.
