@@ -2,34 +2,32 @@
 
 ## Problem
 
-A response that starts after a minute of load leaves no trace in a screening pulse ([W9](bugs/detection/W9.md)). [An earlier attempt](long-pushes.diff) lengthened every first push.
+A response that starts after a minute of load leaves no trace in a screening pulse ([W9](bugs/detection/W9.md)). It was the largest class of wrong clearances:
+11 of 29 traced [composed plants](level-changes.md), and all 4 of the 28 models in `benchmarks/infrastructure` that were cleared (a token bucket, burst credits, a write cache and a staged chiller).
+
+## Design
+
+`rules/duration.py` runs when a pair would be cleared, on channels with at most six senders. [docs/detection.md](../docs/detection.md#long-pushes) has its conditions.
+
+- **The pulses of all senders fill about one hold**, so their width falls from 300 s to 180 s with the number of senders. At 180 s, a relay behind a slow lag and three thermostats were still cleared.
+- **Each hold has one of two opposite probes.** Back to back, the first pulse emptied what the second had to fill, and two thermostats showed nothing in 300 s.
+- **The planner defers them** until their resource has no other work (`planning/rounds/long_pushes.py`). One pulse then serves all receivers, and no long pulse falls among the looks and trains of another pair.
+- **Later looks stay as long**, if the channel had no excursions. Otherwise 22 short pulses refuted the two outliers that a long one had shown.
 
 ## Options
 
-[duration-rule.diff](duration-rule.diff) instead adds a rule that runs last: before a pair closes, each full probe needs one pulse of 150 s, and its later looks are as long. It applies to channels with at most six senders.
-
-| | without | with the rule |
-| --- | --- | --- |
-| 50 noise units after 8 trials of load, 6 loops: cleared of 12 | 12 | 1 |
-| A coupling that is inactive in the first round ([W5](bugs/detection/W5.md)): cleared of 48 | 1 | 0 |
-| [Timeouts after 16 trials](bugs/detection/delayed_first_timeouts_cleared.md): cleared of 30 | 1 | 1 |
-| A small slow part; a backlog ([W4](bugs/detection/W4.md)): beyond two errors, of 16 each | 4; 7 | 3; 9 |
-| [A late release of 3 noise units](bugs/detection/small_late_release_cleared.md): cleared of 60 | 9 | 9 |
-| Composed plants from seed 12000 that were cleared without it, of 8 | 8 | 6 |
-| 15 fleets of 6 loops: loop-hours; only those with white noise | 302; 26 | 301; 33 |
-| 100 generated loops, seed 8801, without the limit of six senders: loop-hours | 696 | 887 |
-
-## What failed
-
-| attempt | result |
+| option | result |
 | --- | --- |
-| One look serves as the long push and as the one after a washout | The late release was cleared in 22 of 60. The cause was not traced. |
-| Later looks have their usual width | The long push showed two outliers, and 22 short pulses refuted them. |
-| The rule for all channels | It costs 27% more held time. |
+| [Every first push lasts 10 trials](long-pushes.diff) | It cleared a spread that is released late; see [W9](bugs/detection/W9.md). |
+| The rule for all channels, with 150 s | 887 loop-hours instead of 696 for 100 generated loops (seed 8801) |
+| One look serves as the long push and as the one after a washout | A small late release was cleared in 22 of 60, against 9. The cause was not traced. |
+| No deferral | Each variant failed 7 to 13 of about 930 seeded detection tests, and other ones each time. Most had two loops, where the uncoupled pair's long pushes fell among the other pair's looks. |
+| Long pushes amid frequent excursions | A pulse of 300 s matched a job's period. 2 of 10 uncoupled pairs had a verdict after 30 rounds, against 8. |
+| Long pushes for the other probe of a pair that only helps | The model took a response of 50 noise units in the last 2 minutes of one pulse for two level shifts, and cleared that probe. Only unconfirmed pairs have the rule on [level changes](level-changes.md) that catches this. |
 
-## Why it is not applied
+The failures without deferral were not caused by the rule, but by weaknesses that other timings expose. Two were fixed: a visible response that an inflated noise unit cleared, and coincidences with a periodic load.
+Open: a push that changes only the size of a periodic load was once listed with the wrong sign.
 
-For small resources it is nearly free, and removes W9. But it changes the rounds of every small fleet, and 9 of about 780 detection tests then failed, while two expected failures passed. Three of the nine count on a clearance by other rules or within some rounds.
-One was traced to an older weakness: after two failed trains, the raw readings replace a precise rate of timeouts by a rough size. The other five were not traced, and the remaining tests were not run.
+## What remains
 
-The next step is to trace those five. Large resources need another design, such as long pushes only on kinds of resources that have shown such a response.
+Larger resources need another design, such as long pushes only on kinds of resources that have shown such a response. A coupled pair gets no long push of its other probes.

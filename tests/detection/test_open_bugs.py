@@ -5,7 +5,6 @@ import pytest
 from tests.detection.response_plant import Response, ResponseSweep
 
 
-@pytest.mark.xfail(strict=True, reason="W5")
 def test_large_coupling_that_is_inactive_in_the_first_round_is_not_cleared():
     pairs, cleared_count = ["ab", "bc", "cd", "de", "ef", "fa"], 0
     for seed in range(8):
@@ -17,7 +16,9 @@ def test_large_coupling_that_is_inactive_in_the_first_round_is_not_cleared():
     assert cleared_count == 0
 
 
-@pytest.mark.xfail(strict=True, reason="W9")
-def test_response_that_needs_two_minutes_of_load_is_not_cleared():
-    sweeps = (ResponseSweep("abcdef", [Response("ab", 50, onset=8)], seed) for seed in range(3))
+@pytest.mark.parametrize(
+    "loop_ids", ["abcdef", pytest.param("abcdefgh", marks=pytest.mark.xfail(strict=True, reason="W9"))]
+)
+def test_response_that_needs_two_minutes_of_load_is_not_cleared(loop_ids):
+    sweeps = (ResponseSweep(loop_ids, [Response("ab", 50, onset=8)], seed) for seed in range(3))
     assert all(sweep.run_to_deadline()["ab"].coupled for sweep in sweeps)

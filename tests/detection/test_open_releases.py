@@ -29,7 +29,6 @@ def test_immediate_part_and_late_release_of_one_probe_are_sized_together():
         assert effect.effect == pytest.approx(42, abs=3 * effect.effect_error), seed
 
 
-@pytest.mark.xfail(strict=True, reason="delayed_first_timeouts_cleared")
 def test_delayed_timeouts_are_not_cleared_on_a_channel_without_timeouts_at_neutral():
     response = Response("ab", outlier_rate=0.6, delay=16)
     for seed in range(10):

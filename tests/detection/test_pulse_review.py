@@ -6,8 +6,12 @@ import pytest
 
 from tests.detection.physical_plants import STEP_SECONDS, build_sweep
 from tests.detection.response_plant import Response, ResponseSweep, find_effect
+from tests.detection.synthetic_channel import Hold, build_channel
 from vantra.detection import pulse_review
+from vantra.detection.evidence import Neighbor
 from vantra.detection.updates import decisions
+from vantra.experiment.lag import Lag
+from vantra.protocol.verdicts import Effect
 
 SEEDS = range(4)
 
@@ -62,3 +66,15 @@ def test_harm_on_a_level_at_its_limit_is_usually_listed(monkeypatch):
     assert count_harms() > len(SEEDS) / 2
     monkeypatch.setattr(pulse_review, "_find_hidden_harm", lambda *_: None)
     assert count_harms() <= 1  # The ordinary estimate has the harm with one seed.
+
+
+@pytest.mark.parametrize(("effect", "score", "expected"), [(450, 40, [27]), (450, 5, []), (100, 40, [])])
+def test_fitted_ramp_opposite_to_a_helpful_rate_is_listed_as_a_harm(effect, score, expected):
+    """Step tests that start at the level's limit have removed it from the pair's effects."""
+    hold, channel = Hold(), build_channel(goal="minimize")
+    hold.is_cleared(channel, hold.draw_noise(0))
+    channel.tests["effect"], channel.tests["score"] = (-500, effect), (150, score)
+    channel.model.neighbors[0] = Neighbor(lag=Lag(2400.0), size=500.0, is_confirmed=True)
+    helpful = Effect("load", 0, -30.0, 1.0, 100.0, horizon_seconds=150.0)
+    harms = pulse_review.list_hidden_harms(channel, 0, [helpful])
+    assert [x.effect for x in harms] == pytest.approx(expected)

@@ -12,12 +12,14 @@ from vantra.detection.model.regression import SegmentFit
 from vantra.detection.rules import (
     calibration,
     delay,
+    duration,
     effort,
     event_rate,
     mean,
     raw_readings,
     recurrence,
     release,
+    saturation,
     variance,
 )
 from vantra.detection.rules.interface import Bound, MeasurementRequest
@@ -84,6 +86,9 @@ def clears_late_release():
 )
 def test_response_is_cleared_only_without_its_rule(rule, clears_response, monkeypatch):
     assert not clears_response()
+    for final_rule in (duration, saturation):  # Their further looks can find the same responses by chance.
+        monkeypatch.setattr(final_rule, "evaluate_rule", lambda *_: {})
+    assert not clears_response()
     monkeypatch.setattr(rule, "evaluate_rule", lambda *_: {})
     assert clears_response()
 
@@ -133,10 +138,10 @@ def test_no_rule_changes_its_arguments(monkeypatch):
 
         monkeypatch.setattr(rule, "evaluate_rule", compare_arguments)
 
-    for rule in (rules := {*MODEL_RULES, release, raw_readings, effort}):
+    for rule in (rules := {*MODEL_RULES, release, raw_readings, effort, duration, saturation}):
         wrap_rule(rule)
     response = Response("ab", 12, release=20, outlier_rate=0.3, outlier_size=50)
-    assert ResponseSweep("abc", [response], seed=0).run_rounds(8)
+    assert ResponseSweep("abc", [response], seed=0).run_rounds(20)
     assert called_rules == rules
 
 

@@ -11,6 +11,7 @@ from vantra.detection.evidence import Neighbor
 from vantra.detection.readings.ramps import RampEvidence, update_ramp_evidence
 from vantra.detection.rules import saturation
 from vantra.detection.rules.interface import Undecidable
+from vantra.detection.rules.level_changes import find_level_changes
 from vantra.protocol.verdicts import DAY_SECONDS, UndecidedReason
 
 SEEDS = range(3)
@@ -36,12 +37,32 @@ class SlowLatch:
         return rng.gauss(100 + 60 * receiver + 25 * (self.level > 0.5), 1)
 
 
+class OneWayLatch:
+    """The first high push adds 40 for good."""
+
+    is_on = False
+
+    def advance(self, sender, receiver, time, rng):
+        self.is_on |= sender > 0.9
+        return rng.gauss(100 + 60 * receiver + 40 * self.is_on, 1)
+
+
+class SmallTank:
+    """The first high push opens a valve, and it is full 5 minutes later."""
+
+    level = 0.0
+
+    def advance(self, sender, receiver, time, rng):
+        self.level = min(self.level + STEP_SECONDS * (sender > 0.9 or self.level > 0), 300)
+        return rng.gauss(self.level + 20 * receiver, 1)
+
+
 def count_clearances(model_type, seeds, kind=None):
     verdicts = (build_sweep(model_type(), x, "abc", kind).run_rounds(25).get(("a", "b")) for x in seeds)
     return sum(bool(x and not x.coupled) for x in verdicts)
 
 
-@pytest.mark.parametrize("model_type", [FillingTank, SlowLatch])
+@pytest.mark.parametrize("model_type", [FillingTank, SlowLatch, OneWayLatch, SmallTank])
 def test_saturated_channel_is_cleared_only_without_the_rule(model_type, monkeypatch):
     assert count_clearances(model_type, SEEDS) == 0
     monkeypatch.setattr(saturation, "evaluate_rule", lambda *_: {})
@@ -87,3 +108,25 @@ def test_shifts_that_another_sender_can_cause_keep_no_pair_open(size, is_confirm
     hold.is_cleared(channel, 30.0 * (hold.times > hold.edges[0].mean()) + 0.3 * hold.draw_noise(0))
     channel.model.neighbors[1] = Neighbor(size=size, is_confirmed=is_confirmed)
     assert bool(saturation.evaluate_rule(channel, [0])) != bool(size)
+
+
+def add_holds(channel, levels, ramp_start=math.inf):
+    """Add one hold at each of `levels`. The first rises by 40 within 5 minutes of `ramp_start`."""
+    hold = Hold(width=8)
+    for index, level in enumerate(levels):
+        ramp = 40 * np.clip((hold.times - ramp_start) / 300, 0, 1) * (index == 0)
+        hold.is_cleared(channel, level + ramp + hold.draw_noise(index))
+
+
+@pytest.mark.parametrize(("ramp_start", "expected"), [(600.0, True), (100.0, False), (1000.0, False)])
+def test_lasting_ramp_concerns_only_the_sender_in_whose_pulse_it_began(ramp_start, expected):
+    channel = build_channel()
+    add_holds(channel, [0, 40, 40], ramp_start)
+    channel.model.neighbors.clear()
+    assert bool(saturation.evaluate_rule(channel, [0])) == expected
+
+
+def test_drift_between_distant_holds_is_no_level_change():
+    channel = build_channel()
+    add_holds(channel, [0, 100, 100])
+    assert not find_level_changes(channel).changes

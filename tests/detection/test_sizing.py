@@ -7,6 +7,7 @@ import pytest
 from tests.detection.sweeps import MODEL, ChangingSweep, StrictSweep, build_coupling, build_scenario
 from tests.detection.test_clearance import Hold, build_channel
 from vantra.detection.confirmation.relayed_sizes import MAX_RELATIVE_ERROR
+from vantra.detection.rules import duration
 from vantra.experiment.lag import Lag
 from vantra.simulation.scoring import exceeds_rate
 
@@ -59,7 +60,9 @@ def test_opposite_slow_part_reverses_a_confirmed_sign_only_if_that_is_certain(sl
     assert all(x.effect * expected_sign > 0 for x in effects)
 
 
-def test_response_without_a_slow_part_rarely_gets_longer_pushes():
+def test_response_without_a_slow_part_rarely_gets_longer_pushes(monkeypatch):
+    # The long pushes for the senders' uncoupled pairs would count toward `longest_push_seconds`.
+    monkeypatch.setattr(duration, "evaluate_rule", lambda *_: {})
     effects = [x for seed in range(10) for x in map_two_part_responses(4, 0, seed)]
     assert not exceeds_rate(sum(x.longest_push_seconds > 150 for x in effects), 30, 0.05)
 

@@ -9,6 +9,7 @@ from tests.detection.synthetic_channel import TRIAL, Hold, build_channel
 from vantra.detection.evidence import Washout, WashoutLooks, decode_evidence
 from vantra.detection.model.fitting import fit_channel
 from vantra.detection.model.hold_residuals import HoldResiduals
+from vantra.detection.rules import duration
 from vantra.detection.rules.release import has_steady_level
 from vantra.fleet.model import Settings
 
@@ -111,7 +112,9 @@ def list_washout_leads(sweep):
 
 
 @pytest.mark.parametrize("loop_ids", ["ab", "abcde"])
-def test_receiver_records_only_the_end_of_a_washout_but_every_pulse_after_it(loop_ids):
+def test_receiver_records_only_the_end_of_a_washout_but_every_pulse_after_it(loop_ids, monkeypatch):
+    # A receiver that sends a long push holds for it, also during a washout.
+    monkeypatch.setattr(duration, "evaluate_rule", lambda *_: {})
     leads = [x for seed in range(4) for x in list_washout_leads(ResponseSweep(loop_ids, [], seed))]
     assert any(receiver_lead < 35 for _, receiver_lead in leads)
     assert all(receiver_lead >= 10 for _, receiver_lead in leads)

@@ -11,6 +11,7 @@ from tests.detection.response_plant import TRIAL_SECONDS, Response, ResponsePlan
 from tests.detection.sweeps import StrictSweep, build_coupling, build_scenario
 from vantra.detection.evidence import decode_evidence
 from vantra.detection.receiver import summarize_channels
+from vantra.detection.rules import duration
 from vantra.experiment.demand import decode_payload, encode_payload
 from vantra.fleet.model import Parameter, Settings
 from vantra.planning.rounds.planner import LoopConstraint
@@ -119,7 +120,9 @@ def test_pairs_are_cleared_if_an_agent_allows_only_shorter_holds(seconds):
 @pytest.mark.parametrize(
     "fields", [{"min_dwell_seconds": 120}, {"parameters": {"x": Parameter(-1, 0, 1, max_slew_rate=1 / 60)}}]
 )
-def test_dwell_time_or_ramp_wastes_no_washout(fields):
+def test_dwell_time_or_ramp_wastes_no_washout(fields, monkeypatch):
+    # The bound on the held time is that of the first looks and the washouts.
+    monkeypatch.setattr(duration, "evaluate_rule", lambda *_: {})
     scenario = build_scenario("ab", [])
     fleet = replace(scenario.fleet, loops=tuple(replace(x, **fields) for x in scenario.fleet.loops))
     sweep = StrictSweep(dataclasses.replace(scenario, fleet=fleet), 0)

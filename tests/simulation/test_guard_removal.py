@@ -18,6 +18,7 @@ from vantra.agent.hold import LocalHold
 from vantra.detection import washout_lengths
 from vantra.detection.confirmation import cfar
 from vantra.detection.readings import phases
+from vantra.detection.rules import duration
 from vantra.experiment.round_index import RoundIndex
 from vantra.experiment.trains import draw_schedules
 from vantra.fleet.model import Channel
@@ -103,6 +104,8 @@ def test_without_phase_validation_a_verdict_cites_an_interrupted_hold(monkeypatc
 
 def test_without_verdict_ordering_a_delayed_write_replaces_newer_verdicts(monkeypatch):
     commit = MemoryStore.commit
+    # The duplicates undo each receiver's progress, so only a pair that needs few holds gets a verdict.
+    monkeypatch.setattr(duration, "evaluate_rule", lambda *_: {})
 
     def run_with_delayed_write(seed, has_compares, scenario=None):
         """Each receiver's first write is delivered again after its later writes, for a few hours."""

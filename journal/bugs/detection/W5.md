@@ -18,6 +18,7 @@ period of the response. The first alone did not help: 22 of 165 pairs whose resp
 left 7 of 274. All three are in [long-pushes.diff](../../long-pushes.diff), which is [not applied](W9.md). Only the first pushes helped, and
 they clear a spread that is released late, so the other two were not applied without them. A third of the pairs show nothing in their only look.
 
-The [rule on raw readings](../../raw-readings-rule.md) does not fix it: 2 of the test's 48 pairs are still cleared.
+The [rule on raw readings](../../raw-readings-rule.md) does not fix it: 2 of the test's 48 pairs were still cleared. The [duration rule](../../long-pushes.md) adds two later looks on channels with at most six senders,
+and none of the 48 is cleared. A coupling that is inactive during all looks still is.
 
 **Test.** `test_large_coupling_that_is_inactive_in_the_first_round_is_not_cleared` in `tests/detection/test_open_bugs.py`.

@@ -1,6 +1,6 @@
 # A response that needs a longer push than screening uses is cleared
 
-Status: open
+Status: open on channels with more than six senders
 
 **Found by** simulations of a response that starts after a minute of load, and of an undeclared lag of 300 s.
 
@@ -42,6 +42,6 @@ It was run on tests/detection in part, and on tests/planning, tests/simulation a
 **Why it is not applied.** It replaces one wrong clearance by another, and the last five rows are worse results for users. long-pushes.diff has its three repairs above.
 The next step is to trace why a washout does not correct that noise unit, which the delayed channel may share.
 
-[A second attempt](../../long-pushes.md) requires the long push last, and only on channels with few senders. It is not applied either.
+**Partial fix.** The [duration rule](../../long-pushes.md) requires the long push last, and only on channels with at most six senders.
 
 **Test.** `test_response_that_needs_two_minutes_of_load_is_not_cleared` in `tests/detection/test_open_bugs.py`.

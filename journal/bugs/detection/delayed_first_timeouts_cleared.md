@@ -24,4 +24,4 @@ and it still clears some. The wait alone cleared 3 of 10, but it lowered the cle
 **Left.** In 2 of the 4 remaining clearances of 40 traced seeds, no timeout had been recorded. The others had three.
 With a `max_lag_seconds` of 20 trials on the channel, none of 10 seeds was cleared within 12 rounds, the 6 above included: 8 were coupled and 2 still open.
 
-**Tests.** `test_first_late_timeout_keeps_the_pair_open` in `tests/detection/test_value_rates.py`. Expected to fail: `test_delayed_timeouts_are_not_cleared_on_a_channel_without_timeouts_at_neutral` in `tests/detection/test_open_releases.py`.
+**Tests.** `test_first_late_timeout_keeps_the_pair_open` in `tests/detection/test_value_rates.py`. With the [long pushes](../../long-pushes.md) of a channel with at most six senders, none of the 10 seeds is cleared within 12 rounds in `test_delayed_timeouts_are_not_cleared_on_a_channel_without_timeouts_at_neutral` in `tests/detection/test_open_releases.py`.

@@ -12,7 +12,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from vantra.detection.channel import HARMFUL_SIGNS, STRONG_MULTIPLE, ChannelState
+from vantra.detection.channel import HARMFUL_SIGNS, STRONG_MULTIPLE, STRONG_SCORE, ChannelState
 from vantra.detection.evidence import Neighbor
 from vantra.detection.model.design import SignalModel
 from vantra.detection.model.events import list_edges, mark_pulses
@@ -31,6 +31,7 @@ RELEASE_TIME_CONSTANTS = 2.0  # Until then, what the sender's trials have left r
 MIN_PULSE_SCORE = 2.0  # Of the effect in a typical pulse. With more noise, single pulses say nothing of it.
 # A harm that no estimate has needs this many pulses, at this multiple of the largest change at neutral.
 MIN_HARM_COUNT, MIN_HARM_RATIO = 2, 1.5
+MIN_RAMP_RATIO = 0.5  # Of two opposite ramps. A smaller one may be the level's return by itself.
 TAIL_TRIALS = 2  # After a pulse and its delay, before the readings count as neutral.
 
 _Hold = tuple[SegmentFit, RawSeries]
@@ -195,6 +196,26 @@ def _find_hidden_harm(
     )
 
 
+def _find_opposite_ramp(channel: ChannelState, key: tuple[int, int], helpful: Effect) -> Effect | None:
+    """Return the harm of the sender and probe `key`, if the model fits it a ramp like the `helpful` one.
+
+    Step tests do not refute that ramp, because the level returns to its limit before each of them.
+    """
+    tests = channel.tests[channel.tests["sender"] == key[0]]
+    estimates = {probe: x for probe, *x in tests[["probe", "effect", "score"]].tolist()}
+    (effect, score), (helpful_effect, _) = (
+        estimates.get(x, (0.0, 0.0)) for x in (key[1], helpful.probe_index)
+    )
+    if not (
+        helpful.horizon_seconds and helpful_effect and score > STRONG_SCORE and channel.is_unsettled(*key)
+    ):
+        return None
+    if not MIN_RAMP_RATIO < -effect / helpful_effect < 1 / MIN_RAMP_RATIO:
+        return None
+    size = helpful.effect * effect / helpful_effect
+    return replace(helpful, probe_index=key[1], effect=size, effect_error=abs(size) / 4)
+
+
 def _list_holds(channel: ChannelState, sender: int) -> list[_Hold]:
     fits = fit_channel(channel.model.segments, channel, [sender]).segment_fits
     return [(x, RawSeries(channel, x, sender)) for x in fits]
@@ -212,9 +233,12 @@ def list_hidden_harms(channel: ChannelState, sender: int, effects: Sequence[Effe
     probes = {x for x, factor in enumerate(channel.list_probe_factors(sender)) if factor == 1}
     probes -= {x.probe_index for x in means}
     holds = _list_holds(channel, sender) if probes else []
-    return list(
-        filter(None, (_find_hidden_harm(channel, holds, (sender, x), means[0]) for x in sorted(probes)))
+    keys = ((sender, x) for x in sorted(probes))
+    harms = (
+        _find_hidden_harm(channel, holds, x, means[0]) or _find_opposite_ramp(channel, x, means[0])
+        for x in keys
     )
+    return list(filter(None, harms))
 
 
 def review_pulses(channel: ChannelState, sender: int, effects: Sequence[Effect]) -> list[Effect]:

@@ -24,6 +24,7 @@ class RuleId(IntEnum):
     CONFIRMATION = 13  # A randomized train.
     SIZING = 14  # A train that measures a confirmed effect.
     SATURATION = 15  # The looks may have met a latch that was on, or a level at its limit.
+    DURATION = 16  # No push has lasted as long as the onset of a queue or a trip.
 
     @property
     def label(self) -> str:

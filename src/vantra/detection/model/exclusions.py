@@ -22,6 +22,8 @@ UNEXPLAINED_SCORE = 1.0
 MAX_PURSUIT_COUNT = 4  # A late response that this many looks at a sender do not repeat is not that sender's.
 # A certain response at a lag beyond the bound counts from this part of the size to exclude there.
 MIN_CERTAIN_FRACTION = 0.25
+# Excursions make up a noise unit of this multiple of the noise between them. It clears no visible response.
+MIN_INFLATION_RATIO = 2.0
 # The relative variance of the noise unit, times the number of changes behind it. Consecutive changes of white
 # noise share a reading, which raises it from 1/2.
 UNIT_VARIANCE = 0.75
@@ -41,9 +43,11 @@ class Exclusions(NamedTuple):
     deficits: FloatArray  # In first looks: what a member of a planned range lacks to be excluded.
 
 
-def _mark_certain(fit: Measurement, planned_ranges: int) -> BoolArray:
-    family, effects = fit.family, np.abs(fit.effects)
+def _mark_certain(channel: ChannelState, fit: Measurement) -> BoolArray:
+    family, effects, planned_ranges = fit.family, np.abs(fit.effects), channel.planned_ranges
     is_certain = effects > np.where(fit.is_far_above_noise, VISIBLE_SCORE, CERTAIN_SCORE) * fit.errors
+    if channel.model.noise.unit > MIN_INFLATION_RATIO * channel.quiet_scale:
+        is_certain[:, 0] = effects[:, 0] > VISIBLE_SCORE * fit.errors[:, 0]
     if is_certain.any():
         is_certain &= (family.factors == 1) | (effects > MIN_CERTAIN_FRACTION * fit.sizes)
         is_covered = (family.ranges != int(LagRange.DELAYED)) | bool(planned_ranges & LagRange.DELAYED)
@@ -101,6 +105,6 @@ def measure_exclusions(channel: ChannelState, fit: Measurement, history: History
         .max(axis=1),
         is_excluded,
         np.where(is_retained, was_open, ranges) * ~is_excluded,
-        _mark_certain(fit, planned) & is_relative,
+        _mark_certain(channel, fit) & is_relative,
         deficits,
     )

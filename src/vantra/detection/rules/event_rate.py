@@ -13,6 +13,9 @@ from vantra.detection.rules.interface import MeasuredTests, MeasurementRequest, 
 from vantra.detection.rules.results import request_uncleared
 from vantra.experiment.rule_ids import RuleId
 
+# Evenly spaced pulses can keep meeting a periodic load. After these looks, only a significant score counts.
+MAX_PERIODIC_LOOK_COUNT = 6
+
 
 def _has_only_spikes(fits: Sequence[SegmentFit], sender: int, probe: int, delay: float) -> bool:
     """Return whether the fits have spikes and no level shift within `delay` of the probe's pulses.
@@ -35,6 +38,8 @@ def evaluate_rule(fit: MeasuredTests, history: History) -> dict[int, RuleResult]
         request, fit, history, fit.coincidences.is_rate_open & ~measurement.is_partial
     )
     family, is_open = measurement.family, scores > MAX_COINCIDENCE_SCORE
+    if any(x.model.lines for x in measurement.fits[-1:]):
+        is_open &= measurement.look_counts <= MAX_PERIODIC_LOOK_COUNT
     # The score counts only the events up to this long after a pulse.
     delay = float(family.lags[family.ranges != LagRange.DELAYED, 1].max())
     results |= request_uncleared(request._replace(delay=delay), fit, history, is_open)

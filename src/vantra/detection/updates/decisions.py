@@ -34,7 +34,7 @@ from vantra.detection.requests import (
 from vantra.detection.rules import effort
 from vantra.detection.rules.effort import MAX_EMPTY_COUNT
 from vantra.detection.updates.combination import open_deferred_tests
-from vantra.detection.updates.final_rules import check_saturation
+from vantra.detection.updates.final_rules import check_saturation, request_long_pushes
 from vantra.detection.updates.further_probes import list_doubtful_tests, remeasure_next_test
 from vantra.detection.updates.response_times import is_earlier_response, list_dated_tests, list_response_times
 from vantra.detection.updates.washouts import find_release_bound, request_coupled_washouts, request_washouts
@@ -366,6 +366,8 @@ class Decisions:
             ):
                 seconds = harm.longest_push_seconds or push_seconds.get(harm.probe_index)
                 listed.append(replace(harm, longest_push_seconds=seconds))
+        for channel in self._ledger.channels:  # The last step test may have removed the only harm.
+            listed += list_hidden_harms(channel, sender, listed)
         return [replace(x, min_effect=min_effects.get(x.channel)) for x in listed]
 
     def _list_revised_senders(self, is_selected: NDArray[np.bool_]) -> list[int]:
@@ -474,6 +476,7 @@ class Decisions:
         is_closed &= ~request_washouts(ledger, is_closed & ~is_confirmed)
         is_closed &= ~request_coupled_washouts(ledger, is_closed & is_confirmed)
         is_closed &= ~open_deferred_tests(ledger.channels, is_closed)
+        is_closed &= ~request_long_pushes(ledger, is_closed & ~is_confirmed)
         is_saturated, reasons = check_saturation(ledger, is_closed & ~is_confirmed)
         is_closed &= ~is_saturated
         for sender, reason in reasons.items():

@@ -28,6 +28,7 @@ from vantra.planning.rounds.fleet import FleetArrays
 from vantra.planning.rounds.groups import group_requests, select_due_requests
 from vantra.planning.rounds.held_limit import mark_fitting_requests
 from vantra.planning.rounds.jobs import Jobs, shape_jobs
+from vantra.planning.rounds.long_pushes import defer_long_pushes
 from vantra.planning.rounds.passes import draw_passes, interleave_trains
 from vantra.planning.rounds.problem import build_problem
 from vantra.planning.rounds.rationing import ration_requests
@@ -61,6 +62,7 @@ class RoundPlanner:
         fleet.set_held_limit(request.held_limit)
         demand = RoundDemand(fleet, request)
         due_requests = select_due_requests(fleet, demand, ration_requests(fleet, demand, demand.requests))
+        due_requests = defer_long_pushes(demand, due_requests)
         admitted_demand, requests = admit_requests(fleet, demand, due_requests, rng)
         plan = self._plan_requests(request, admitted_demand, requests, rng)
         if plan is None and requests is not demand.requests:
