@@ -144,6 +144,7 @@ def main() -> int:
     parser.add_argument("--kinds", nargs="*", choices=SIGNAL_KINDS, default=list(SIGNAL_KINDS))
     parser.add_argument("--traces", type=Path, help="A directory of *.dat files; each becomes a kind.")
     parser.add_argument("--loops", type=int, default=30, help="Loops per fleet.")
+    parser.add_argument("--coupled-fraction", type=float, default=COUPLED_FRACTION, help="Of the pairs.")
     parser.add_argument("--null-confirmations", action="store_true")
     parser.add_argument("--limits", action="store_true", help="Run the signals that break an assumption.")
     parser.add_argument("--relays", type=int, metavar="RUNS", help="Confirmations for each of --modes.")
@@ -160,7 +161,7 @@ def main() -> int:
         kinds[path.stem] = SignalKind(trace=load_trace(path))
     if arguments.relays:
         return report_relays(arguments, kinds)
-    fleet_pair_count = arguments.loops * (arguments.loops - 1) * (1 - COUPLED_FRACTION)
+    fleet_pair_count = arguments.loops * (arguments.loops - 1) * (1 - arguments.coupled_fraction)
     fleet_count = math.ceil(arguments.pairs / len(kinds) / fleet_pair_count)
     seeds, is_exceeded = itertools.count(arguments.first_seed), False
     with start_pool(arguments.processes) as pool:
@@ -174,6 +175,7 @@ def main() -> int:
                     arguments.null_confirmations,
                     arguments.tuners,
                     next(seeds),
+                    arguments.coupled_fraction,
                 )
                 for _ in range(fleet_count)
             ]
