@@ -16,6 +16,7 @@ We then replayed each such sweep and printed the pair's state after every round.
 | A counter's rate of -0.33 was listed as -0.077 ± 0.004. | Differences of readings near 48,000 varied in their last digits. That hid the quantum, so ordinary values passed for error codes, and only their rate was sized. | Differences are rounded to the digits that the readings determine. |
 | A circuit breaker's mean of -60 was listed as -98.5 ± 0.1. | Step tests read the cycle at one phase, and all had the same. | A response that reverses three times has the mean of the pulse's second half. |
 | A peak of -1.5 that a PI controller rejects was listed as +6.0 ± 0.5. | Pushes of 75 s were extrapolated to an opposite slow part, or the rebound was fitted as a delayed response. The error was too small to request longer pushes. | The error is at least a quarter of the part that no push has reached. A slow part is also fitted beside the own lag. |
+| A confirmed 27 ± 4 was replaced by 20 ± 8, where the truth is 30. | A channel whose own lag proves unmeasurable discards its readings, and repeated the test only to 3 standard errors. | An agreeing repetition with half of the information leaves the confirmed size. |
 
 ## Rejected: sizing trains for weak effects
 

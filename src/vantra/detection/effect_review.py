@@ -27,6 +27,7 @@ MIN_SUPPORTING_SCORE = 1.0  # Of a step test that has the sign of a listed effec
 MIN_REPLACING_SCORE = 2.0  # Of one that replaces an estimate from the raw readings.
 MAX_OWN_LAG_FRACTION = 0.25  # Of a step test's pulse, for its shape alone to show a ramp.
 MIN_RESPONSE_TRIALS = 2  # Of a step test's pulse, after the response's delay.
+MAX_REPEATED_SCORE_RATIO = 0.7  # To the confirmed effect's score. That is half of its information.
 MAX_RELATIVE_ERROR = 0.1  # Of a precise step test.
 MAX_RELATIVE_DIFFERENCE = 0.15  # Between such a test and an estimate that it confirms.
 
@@ -184,6 +185,22 @@ def _is_release(channel: ChannelState, step: StepSize | None, others: Sequence[S
     if not step or abs(step.effect) > max(VISIBLE_SCORE * step.error, channel.min_effect):
         return False
     return any(x and max(x.error, step.error) < MAX_RELATIVE_ERROR / 2 * abs(x.effect) for x in others)
+
+
+def is_weaker_repetition(channel: ChannelState, row: int, confirmed: Effect) -> bool:
+    """Return whether the test at `row` agrees with `confirmed`, but rests on far fewer readings.
+
+    A channel whose own lag proves unmeasurable discards its readings, and repeats a confirmed test only until
+    it is visible again.
+    """
+    probe, effect, error, score = channel.tests[["probe", "effect", "error", "score"]][row].item()
+    key = channel.model.id, probe, "variance" if channel.tests["is_variance"][row] else "mean"
+    return bool(
+        channel.model.own_lag.is_absent
+        and key == (confirmed.channel, confirmed.probe_index, confirmed.moment)
+        and abs(effect - confirmed.effect) < 2 * error
+        and score * confirmed.effect_error < MAX_REPEATED_SCORE_RATIO * abs(confirmed.effect)
+    )
 
 
 def are_effects_different(old: Sequence[Effect], new: Sequence[Effect]) -> bool:

@@ -16,6 +16,7 @@ from vantra.detection.confirmation.cfar import EdgeResult
 from vantra.detection.effect_review import (
     MAX_STEP_EXPERIMENT_COUNT,
     are_effects_different,
+    is_weaker_repetition,
     review_effects,
     select_step_tests,
 )
@@ -345,7 +346,7 @@ class Decisions:
             model, tests = channel.model, channel.tests
             baseline = verdict.baseline if model.id == verdict.channel else model.baseline
             for row in ((tests["sender"] == sender) & (tests["score"] > VISIBLE_SCORE)).nonzero()[0].tolist():
-                if Suspect(index, row) in doubtful:
+                if Suspect(index, row) in doubtful or is_weaker_repetition(channel, row, confirmed):
                     continue
                 moments = _list_test_effects(channel, row, baseline)
                 effects[model.id, moments[0].probe_index] = sorted(
