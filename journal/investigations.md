@@ -38,11 +38,29 @@ Bursts first gave bounds of up to 76 noise units, because they coincide with som
 
 Two of three late converged runs had ranked a neighbor first whose hold began 3 trials before the sender's, with a delay. A second suspect with a probability of 0.1 now gets a train in the same round, if the cap leaves room. That gained one of the two.
 
+## Preempting a part of a round
+
+A claim cancelled each whole round that it overlapped. On a real cluster of 400 loops, one investigation cancelled two rounds with 273 experiments, because the suspect's resources are claimed later than the receiver's.
+
+Cancelling experiments alone frees nothing: the loops still hold, and P5 rests on the round's reservation. So the round's header also lists **preempted loops**.
+
+- The reservation stays, and excludes every other round of the sweep. Only work with priority may overlap it, once the leases of those loops have expired. Readings that end later are discarded.
+- That moment follows from the header and the time alone. Waiting for the loops' reports would not do: an analysis waits for the other holds that it requires, until the round's end.
+- The ledger lacks the preempted holds until the round is finished, so the investigation plans with an upper bound of them.
+- A new round is better if over half of the remaining experiments are lost, or if no loop holds yet.
+
+The first version sent the preempted agents `CancelRound`. They then stop watching their guardrails, so every experiment that reaches one of them had to be cancelled too. That passed its tests on a chain of resources.
+But in a generated fleet of 400 loops, the 54 neighbors of one loop are on most of the resources, and both rounds were still cancelled. Now an agent ends only its hold, and keeps watching.
+[The guide](../docs/incidents.md#measured-results) has what goes on.
+
+`python -m benchmarks.fault_schedules --partitions --investigations --scripted-detector` broke no invariant in 12 schedules from seed 200, with 23 preempted rounds.
+
 ## Open
 
 - On a real cluster, converged seed 3010 had not ended after 2 hours. All 39 virtual repetitions confirmed it, one after 163 minutes. The real runs were not repeated with the bound.
 - On development seeds, nearly all late results had a time constant of 30 s, where adjacent intervals overlap in the response.
 - A finding by holds alone needs two confirming rounds, so about 84 minutes.
 - If a fault voids every train, nothing is confirmed by pushes.
-- A claim cancels the whole overlapping round of a sweep, including its loops on other resources. Cancelling only some experiments frees nothing: the round's reservation and its holds cannot shrink, and P5 rests on that reservation.
+- With `max_held_fraction`, a claim still cancels the whole round, whose quota cannot shrink.
+- A hold goes on even if a preemption has cancelled all experiments that it served.
 - Nothing was timed at 2,000 neighbors, or in a fleet of 40,000 loops.

@@ -24,6 +24,9 @@ and a loop on an undeclared rack that raised the noise 18 times and hid coupling
 - **A suspect must show in two screens before it gets a test.** On nine generated fleets, 2 of 225 screened receivers got a second screen, and none a test.
 - **A finding withdraws the clearance**, as a later response does within a sweep. Status, counts, limits and exports then need no second source.
 
+- **Tests have their own budget, and only the oldest running investigation may begin one.** They were charged at a tenth, so that one finding did not end the screening, but a fleet with many causes could then hold for ten times the budget.
+  Stopping a test at the budget would never finish a joint harm among 60 neighbors, whose one round holds for 30 loop-hours. So the bound is twice the budget plus one test. An untested suspect loses its clearance meanwhile.
+
 ## What failed
 
 - Testing a suspect among more than 12 neighbors by holds alone, to save the train's holds. For a harm in 28% of the trials, 1 of 2 runs ended unconfirmed after 6 rounds: a short hold looks like any quiet stretch.

@@ -15,6 +15,8 @@ from vantra.detection.evidence import decode_evidence
 from vantra.planning.sweeps.ledger import LoopUsage, RoundUsage, SweepLedger
 from vantra.planning.sweeps.reservations import Reservation, ReservationConflictError
 from vantra.protocol.records import VoidReason
+from vantra.simulation.faults.runner import run_schedule
+from vantra.simulation.faults.schedule import add_investigations, generate_partitioned_schedule
 from vantra.store.rounds import RoundRepository
 
 FAR_IDS = [f"{rack}-{index}" for rack in ("east", "west", "north") for index in range(6)]
@@ -172,3 +174,10 @@ def test_rest_counts_from_the_latest_hold_if_the_preempted_round_finishes_last()
     ledger.add_round(RoundUsage(2, -1, 2000.0, loops={"a": LoopUsage(2000.0, 600.0)}))
     ledger.add_round(RoundUsage(1, 1, 3000.0, loops={"a": LoopUsage(300.0, 200.0)}))
     assert (ledger.get_last_hold_end("a"), ledger.sum_held_seconds("a", 0.0)) == (2000.0, 800.0)
+
+
+def test_preemptions_under_faults_break_no_invariant():
+    schedules = (add_investigations(generate_partitioned_schedule(seed)) for seed in (200, 201))
+    results = [run_schedule(x, uses_scripted_detector=True) for x in schedules]
+    assert [x.violations for x in results] == [[], []]
+    assert any(x.history.round_overlaps.preempted_keys for x in results)
