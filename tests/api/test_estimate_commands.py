@@ -7,6 +7,7 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
+from tests.api.harness import wait_until
 from tests.api.sample_map import FLEET, TOKEN
 from tests.api.test_commands import run_command as run_command
 from tests.web.seeded_map import build_verdict, save_sweep
@@ -69,6 +70,14 @@ async def test_child_that_was_killed_is_replaced(server):
     (process := server.coordinator.estimates.dry_runs.process).kill()
     await process.wait()
     assert (await server.operator.post("/v1/sweeps/estimate", PAIR_REQUEST))["round_count"]
+
+
+async def test_estimate_is_extrapolated_if_the_child_is_closed_during_its_job(server):
+    dry_runs = server.coordinator.estimates.dry_runs
+    request = asyncio.create_task(server.operator.post("/v1/sweeps/estimate", PAIR_REQUEST))
+    await wait_until(lambda: dry_runs.process)
+    await dry_runs.close()
+    assert (await request)["round_count"] is None
 
 
 async def test_plan_keeps_to_the_budget_less_the_reserve(server, run_command, tmp_path):

@@ -69,8 +69,8 @@ def find_leader(deployment):
 def saving_hosts(monkeypatch):
     host_ids, save_round = [], RoundWriter.save_round
 
-    async def record_save(rounds, *arguments):
-        active_round = await save_round(rounds, *arguments)
+    async def record_save(rounds, *arguments, **options):
+        active_round = await save_round(rounds, *arguments, **options)
         host_ids.append(rounds._cluster.node_id)
         return active_round
 

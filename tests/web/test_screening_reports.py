@@ -48,6 +48,6 @@ async def test_reports_of_the_screening_show_beside_the_verdicts(server, page):
     ):
         await expect(page.get_by_role("region", name="Findings")).to_contain_text(text)
         assert text in pair.stdout
-    assert export.returncode == 0 and "vantra findings --json" in export.stderr
+    assert export.returncode == 0 and "vantra export --findings" in export.stderr
     async with ApiClient([server.url], create_credential(Role.READER, "team", "facilities")) as team:
         assert await team.get("/v1/findings") == []

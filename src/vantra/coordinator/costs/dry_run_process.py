@@ -52,7 +52,7 @@ class DryRunProcess:
         if process:
             with suppress(ProcessLookupError):
                 process.kill()
-            await process.communicate()
+            await process.wait()
 
     async def _send_job(self, data: bytes) -> PlannedCost:
         if self._idle_task:
@@ -62,10 +62,11 @@ class DryRunProcess:
             self.process = await asyncio.create_subprocess_exec(
                 sys.executable, "-m", DRY_RUN_MODULE, stdin=pipe, stdout=pipe
             )
-        assert self.process.stdin and self.process.stdout
-        self.process.stdin.write(data)
-        if not (line := await self.process.stdout.readline()):
-            raise ChildProcessError(f"{DRY_RUN_MODULE} has exited with status {await self.process.wait()}")
+        process = self.process  # `close` may reset the attribute during the job.
+        assert process.stdin and process.stdout
+        process.stdin.write(data)
+        if not (line := await process.stdout.readline()):
+            raise ChildProcessError(f"{DRY_RUN_MODULE} has exited with status {await process.wait()}")
         self._idle_task = asyncio.create_task(self._close_when_idle())
         return msgspec.json.decode(line, type=PlannedCost)
 
