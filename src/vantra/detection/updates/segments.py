@@ -37,6 +37,8 @@ from vantra.protocol.records import Observation, VoidReason
 # After this many time constants, a trial's effect is below 1% of its size.
 LEAD_TIME_CONSTANTS = 5
 MIN_QUANTUM_RATIO = 1.5  # A finer lattice divides the quantum by at least 2.
+# An own effect of 2,000 noise units decays below one in this many. A slower transient is excluded in part.
+TRANSIENT_TIME_CONSTANTS, MAX_TRANSIENT_TRIALS = 8, 16
 
 
 class Readings(NamedTuple):
@@ -134,6 +136,20 @@ class SegmentBuilder:
         model.counter = counter
         return counter.is_counter
 
+    def _mark_own_transients(self, channel: ChannelState, pushes: Sequence[Push]) -> NDArray[np.bool_]:
+        """Mark the readings that the own last trial and pushes move. In a short hold they resemble a ramp."""
+        if channel.is_level:
+            return np.zeros(len(self._times), bool)
+        lag, times = channel.own_lag, self._times
+        seconds = lag.delay + min(
+            TRANSIENT_TIME_CONSTANTS * lag.time_constant, MAX_TRANSIENT_TRIALS * channel.trial_seconds
+        )
+        is_marked = times < self._observation.start + seconds
+        for push in pushes:
+            if push.sender == self._observation.loop:
+                is_marked |= (times >= push.start) & (times < push.end + seconds)
+        return np.asarray(is_marked)
+
     def ingest_readings(self, channel: ChannelState, pushes: Sequence[Push]) -> Readings:
         """Return the usable readings, and learn the sensor's resolution and sampling from them."""
         times = self._times
@@ -141,7 +157,8 @@ class SegmentBuilder:
             self._observation.readings.get(channel.model.id) or np.full(len(times), np.nan), float
         )
         indexes = (self._is_timely & (np.abs(values) < MAX_READING)).nonzero()[0]
-        channel.model.ramp = update_ramp_evidence(channel.model.ramp, times[indexes], values[indexes])
+        settled = indexes[~self._mark_own_transients(channel, pushes)[indexes]]
+        channel.model.ramp = update_ramp_evidence(channel.model.ramp, times[settled], values[settled])
         if self._recognize_counter(channel, values[indexes]):
             values[indexes] = channel.horizon_seconds * compute_rates(times[indexes], values[indexes])
             indexes = indexes[np.abs(values[indexes]) < MAX_READING]
