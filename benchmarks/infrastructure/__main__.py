@@ -47,12 +47,16 @@ def run_in_virtual_time(name: str, seed: int, should_diagnose: bool) -> tuple[Ro
 async def run_sweep(client: ApiClient, path: str, max_hours: float, speed: float) -> None:
     """Start a sweep or a diagnosis, and cancel it if it still runs after `max_hours` of plant time."""
     sweep = await client.post(path, {})
+
+    async def wait_for_end() -> None:
+        while (await client.get("/v1/sweep", id=sweep["id"]))["state"] in ("running", "cancelling"):
+            await asyncio.sleep(2)
+
     try:
-        async with asyncio.timeout(max_hours * 3600 / speed):
-            while (await client.get("/v1/sweep", id=sweep["id"]))["state"] == "running":
-                await asyncio.sleep(5)
+        await asyncio.wait_for(wait_for_end(), max_hours * 3600 / speed)
     except TimeoutError:
         await client.post("/v1/sweeps/cancel", {})
+        await wait_for_end()
 
 
 async def run_on_cluster(arguments: argparse.Namespace, state_directory: str) -> tuple[Rows, Rows]:

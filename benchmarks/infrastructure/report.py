@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from typing import Any
 
 from benchmarks.infrastructure.plants import PLANTS
-from benchmarks.infrastructure.truth import PUSH_SECONDS, compute_effect_range, compute_response
+from benchmarks.infrastructure.truth import compute_effect_range, compute_sustained_change
 
 PROBE_VALUES = (1.0, 0.0)  # The default probes: high, then low.
 SIZE_TOLERANCE = 0.25
@@ -63,13 +63,8 @@ def report_verdicts(names: Sequence[str], verdicts: list[dict[str, Any]]) -> Cou
 
 
 def compute_harm(name: str, value: float, horizon_seconds: float | None) -> float:
-    """Return the harm of a sustained push: its steady state, or its change within the horizon."""
     sign = 1 if PLANTS[name].goal == "minimize" else -1
-    response = sign * compute_response(name, value)[PUSH_SECONDS // 2 :]
-    if not horizon_seconds:
-        return float(response.mean())
-    first, second = (half.mean() for half in response.reshape(2, -1))
-    return float(second + (second - first) * horizon_seconds / (PUSH_SECONDS / 4))
+    return sign * compute_sustained_change(name, value, horizon_seconds)
 
 
 def report_limits(diagnoses: list[dict[str, Any]]) -> Counter[str]:

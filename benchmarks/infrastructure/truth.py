@@ -11,6 +11,7 @@ from benchmarks.infrastructure.plants import PLANTS, Inputs
 RUN_COUNT = 12
 PUSH_SECONDS = 1200
 TRIAL_SECONDS = 15
+RAMP_STANDARD_ERRORS = 3
 
 
 @functools.cache
@@ -53,3 +54,14 @@ def compute_effect_range(
     else:
         sizes = [response[a:b].mean() for a, b in intervals]
     return float(min(sizes)), float(max(sizes))
+
+
+def compute_sustained_change(name: str, sender: float, horizon_seconds: float | None) -> float:
+    """Return the steady-state change, or the change within the horizon if the response still ramps."""
+    responses = (simulate_pushes(name, sender) - simulate_pushes(name, 0.5))[:, PUSH_SECONDS // 2 :]
+    first, second = responses.reshape(RUN_COUNT, 2, -1).mean(axis=2).T
+    slopes = (second - first) / (PUSH_SECONDS / 4)
+    # Extrapolating a slope that is only noise over a day would exceed any tolerance.
+    if horizon_seconds and abs(slopes.mean()) > RAMP_STANDARD_ERRORS * slopes.std(ddof=1) / RUN_COUNT**0.5:
+        return float(second.mean() + slopes.mean() * horizon_seconds)
+    return float(responses.mean())

@@ -10,7 +10,7 @@ loops:
     parameters:
       setpoint: {low: 16, neutral: 18, high: 22}
     channels:
-      - {id: supply_temp, goal: minimize, unit: °C, max: 26, max_lag_seconds: 0}
+      - {id: supply_temp, goal: minimize, unit: °C, max: 26}
   - id: batch-2
     owner: batch
     resources: [chw-0]
