@@ -37,6 +37,8 @@ In a further attempt, one slow etcd member had the same effect. These changes ar
 | The cluster's limit on handshakes exempts a worker's first 500. | On 25 nodes it is 60 a second, so a failover's 417 would take 7 s. |
 | After two slow failures, an agent pauses for up to 16 s between nodes. | It tried all 25 without a pause. A refused connection does not count, so a stopped node costs nothing. |
 
+Each process also probed every etcd twice a second. An answered request now postpones the probe, which we estimate at a sixth of the control etcd's requests.
+
 We first kept the sessions only if the worker's own event loop was late. That missed the slow member, and kept the guardrails too.
 
 After a restart of all nodes, no worker loaded its state within 150 s. Presence came in pages of 18 MB, and each timeout started it, or the fleet's snapshot, again.
@@ -51,8 +53,11 @@ A worker with over 1,500 connections notices a stopped agent process after 60 s 
 After a pause of 5 s, all 5,000 agents were back on that worker within 24 s, at 3.3 ms each. TLS is a quarter of that, and the rest is spread over aiohttp, the session and presence.
 Without session tickets, the server's part of a handshake takes 0.43 ms instead of 0.51. So a worker that takes 670 agents needs 3 s after their 4.4 s of detection, on a whole core.
 
+Three nodes with 2,000 agents each shared three cores with the load. A paused node's agents all had a new connection after 8 s, against 10 s at cd92071e. That is one run each, sampled every 2 s.
+
 ## Not built
 
 - **Fewer pongs.** They are most of an idle worker's time, mainly in the kernel and in TLS. Their interval follows from the failover within 5 s, and TCP's own keepalives would not notice a paused node.
 - **Pongs from a thread.** A TLS connection is not thread-safe, and a worker that answers no request should lose its senders.
-- **A cheaper analysis in the worker.** During a burst of analyses, their own code was under a tenth of a worker's profile. The rest was the agents' connections and the readers, each of whose reads is a request to every store.
+- **A cheaper analysis in the worker.** An observation itself costs a worker 4.4 ms in `benchmarks/observation_burst.py`. So the 33 ms of the run on five nodes were mostly the agents' connections and the readers, each of whose reads is a request to every store.
+- **Three steps of analyses for each turn of the event loop** ([the diff](turn-limiter.diff)). In that benchmark, the p99 of grants during a burst of 500 observations was 87, 62 and 69 ms with it, and 141 and 49 without. That is within the noise.
