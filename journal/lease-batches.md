@@ -40,7 +40,7 @@ The merging alone removes the requests, and the narrower spread alone most of th
 On real etcd, with 1,200 agents on a worker at speed 15, 452 grants came with 130 transactions of renewals and holds, 55 with releases, and 32 reads. That is 1.5 entries for each experiment, and none was void.
 
 At 47a2d807, a sweep of 40,000 loops at speed 40 on separate machines voided 4.3% in its first 14.5 plant hours, which included four faults, and 1.0% in the last 20 rounds of those. Its median grant took 20 to 25 ms.
-That run had the changes for [large workers](slow-workers.md) too.
+That run also had the first changes for [large workers](slow-workers.md), and other changes to the planning of rounds.
 
 With the threshold of 2,000 loops set to 0, 40 fault schedules and 30 with `--safety --groups` kept every promise.
 
