@@ -171,6 +171,8 @@ def test_investigation_is_priced_with_and_without_a_cause(loop_id):
         assert {x.outcome for x in results} == {Outcome.CAUSE_FOUND if loop_id == "b" else Outcome.NO_CAUSE}
         assert_close(getattr(plan, f"{name}_held_loop_hours"), result.held_loop_hours, 1.25)
         assert_close(getattr(plan, f"{name}_hours") * HOUR, result.finished_at - result.started_at, 1.25)
+        assert plan.noisy_hours > 2 * plan.no_cause_hours
+        assert all(x.held_loop_hours < plan.noisy_held_loop_hours for x in results if loop_id == "c")
 
 
 def test_counts_of_a_sweep_that_is_cancelled_with_a_provisional_verdict_add_up():

@@ -61,6 +61,7 @@ def print_investigation_plan(plan: dict[str, Any]) -> None:
             else "never",
             "with a cause": describe_course("cause"),
             "without a cause": describe_course("no_cause"),
+            "if the loop is noisy, up to": describe_course("noisy"),
         }
     )
     print_limiting_reasons(plan)

@@ -66,3 +66,6 @@ class InvestigationPlan(msgspec.Struct, frozen=True):
     no_cause_held_loop_hours: float
     no_cause_hours: float
     limiting_reasons: tuple[UndecidedReason, ...]  # They keep some neighbor, or the loop, from being held.
+    # If no search shows any, and the channels' noise needs all further searches to rule a harm out.
+    noisy_held_loop_hours: float
+    noisy_hours: float

@@ -23,7 +23,7 @@ from vantra.coordinator.sweeps.operations import (
 from vantra.coordinator.tasks import RunBlocking
 from vantra.diagnosis.cases import Case
 from vantra.fleet.topology import Topology
-from vantra.planning.costs.budgets import limit_cost
+from vantra.planning.costs.budgets import has_budgets, limit_cost
 from vantra.planning.costs.dry_run_jobs import DryRunJob
 from vantra.planning.costs.timeline import PlannedCost
 from vantra.planning.diagnoses.estimate import build_diagnosis_plan, estimate_typical_cost
@@ -36,7 +36,14 @@ from vantra.planning.sweeps.scope import count_pairs, expand_scope, validate_sco
 from vantra.protocol.costs import InvestigationPlan
 from vantra.protocol.diagnoses import DiagnosisPlan, DiagnosisRequest
 from vantra.protocol.investigations import InvestigationRequest
-from vantra.protocol.sweeps import DailyInterval, MeasuredSweep, PairScope, SweepCost, SweepEstimate
+from vantra.protocol.sweeps import (
+    DailyInterval,
+    MeasuredSweep,
+    PairScope,
+    SweepCost,
+    SweepEstimate,
+    SweepPolicy,
+)
 from vantra.protocol.verdicts import ReceiverState, UndecidedReason
 from vantra.store.batching import BATCH_SIZE
 from vantra.store.receivers import ReceiverRepository
@@ -49,6 +56,10 @@ MAX_DRY_RUN_HOLD_COUNT = 150
 # of a sweep. From this many holds on, the measured sweep is then the better basis.
 MAX_SPARSE_SENDER_COUNT = 3
 MAX_DENSE_HOLD_COUNT = 60
+# The map's plant lacks spikes and weak couplings, so the more pairs a retest has, the likelier one of them is
+# harder than in the dry run. The factor for that is this power of their count, up to the maximum.
+HARD_PAIR_EXPONENT = 0.1
+MAX_HARD_PAIR_FACTOR = 1.3
 # Each diagnosed channel takes up to 3 s. Over more of them, the errors of their typical costs average out.
 MAX_DRY_RUN_TARGET_COUNT = 6
 
@@ -60,9 +71,12 @@ def _count_min_holds(topology: Topology, senders: Mapping[str, Collection[str]])
     )
 
 
+def _is_dense(senders: Mapping[str, Collection[str]]) -> bool:
+    return sum(map(len, senders.values())) > MAX_SPARSE_SENDER_COUNT * len(senders)
+
+
 def _resembles_sweep(topology: Topology, senders: Mapping[str, Collection[str]]) -> bool:
-    is_dense = sum(map(len, senders.values())) > MAX_SPARSE_SENDER_COUNT * len(senders)
-    max_count = MAX_DENSE_HOLD_COUNT if is_dense else MAX_DRY_RUN_HOLD_COUNT
+    max_count = MAX_DENSE_HOLD_COUNT if _is_dense(senders) else MAX_DRY_RUN_HOLD_COUNT
     return len(senders) > max_count or _count_min_holds(topology, senders) > max_count
 
 
@@ -115,7 +129,8 @@ class EstimateService:
         record, planned = await self._sweeps.repository.load_cost(), None
         if senders and not await run_blocking(_resembles_sweep, topology, senders):
             planned = await self._run_job(topology, control, senders, ())
-        if planned:
+        if senders and planned:
+            planned = await self._correct_dry_run(planned, fleet, senders, record, control.policy)
             held_seconds, seconds, reasons = planned.held_seconds, planned.duration_seconds, planned.reasons
         else:
             cost = await self._extrapolate_cost(fleet, senders, record)
@@ -159,6 +174,29 @@ class EstimateService:
         states = await self._receivers.load_map_states([request.loop])
         noise_units = dict(x for state in states for verdict in state.verdicts for x in verdict.noise_units)
         return await self._run_blocking(estimate_investigation, part, case, conditions, noise_units)
+
+    async def _correct_dry_run(
+        self,
+        planned: PlannedCost,
+        fleet: FleetVersion,
+        senders: Mapping[str, Collection[str]],
+        record: CostRecord | None,
+        policy: SweepPolicy,
+    ) -> PlannedCost:
+        """Add what the map's plant lacks, unless a limit may bound the retest's cost or delay its end."""
+        if planned.reasons or has_budgets(policy):
+            return planned
+        factor = min(sum(map(len, senders.values())) ** HARD_PAIR_EXPONENT, MAX_HARD_PAIR_FACTOR)
+        held_seconds, seconds = factor * planned.held_seconds, factor * planned.duration_seconds
+        if record and _is_dense(senders):  # The last sweep has measured the hard pairs too.
+            cost = await self._extrapolate_cost(fleet, senders, record)
+            held_seconds = max(held_seconds, sum(x.held_seconds for x in cost.loops.values()))
+            seconds = max(seconds, cost.active_seconds)
+        return planned._replace(
+            held_seconds=held_seconds,
+            duration_seconds=seconds,
+            round_count=round(planned.round_count * seconds / (planned.duration_seconds or 1.0)),
+        )
 
     async def _extrapolate_cost(
         self, fleet: FleetVersion, senders: Mapping[str, Collection[str]] | None, record: CostRecord | None

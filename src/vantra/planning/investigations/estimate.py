@@ -13,6 +13,7 @@ from vantra.investigation.ranking import Suspect
 from vantra.investigation.search import (
     MAX_ATTEMPT_ROUND_COUNT,
     MAX_ROUND_COUNT,
+    MAX_SEARCH_COUNT,
     MAX_SUSPECT_COUNT,
     Attempt,
     Search,
@@ -105,6 +106,9 @@ def estimate_investigation(
     found = with_cause.timeline.summarize_cost({})
     unheld_pairs = {case.receiver.id: without_cause.unheld_ids} if without_cause.unheld_ids else {}
     cleared = without_cause.timeline.summarize_cost(unheld_pairs)
+    for _ in range(MAX_SEARCH_COUNT - cleared.round_count):
+        without_cause.add_search(is_long=True)
+    longest = without_cause.timeline.summarize_cost({})
     return InvestigationPlan(
         len(case.senders),
         first.duration_seconds / 3600 if first.round_count else None,
@@ -113,4 +117,6 @@ def estimate_investigation(
         cleared.held_seconds / 3600,
         cleared.duration_seconds / 3600,
         cleared.reasons,
+        longest.held_seconds / 3600,
+        longest.duration_seconds / 3600,
     )

@@ -20,7 +20,8 @@ function describePlan(plan) {
     `${formatDuration(plan[`${name}_hours`] * 3600)} and ${formatCount(plan[`${name}_held_loop_hours`])} held loop-hours`;
   return (
     `A first ranking of ${formatPlural(plan.neighbor_count, "neighbor")} takes about ${formatDuration(plan.first_ranking_hours * 3600)}. ` +
-    `With a cause, it ends after about ${describeCourse("cause")}; without any, after ${describeCourse("no_cause")}.`
+    `With a cause, it ends after about ${describeCourse("cause")}; without any, after ${describeCourse("no_cause")}. ` +
+    `If the loop is noisy, ruling one out takes up to ${describeCourse("noisy")}.`
   );
 }
 
