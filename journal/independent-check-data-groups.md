@@ -44,7 +44,7 @@ The campaigns were `--partial` unless stated. The faults of single groups, the r
 | The `revision` of `/v1/pair` decreased between pairs of different groups. | Fixed in 9cfef0be |
 | A lowered hold budget did not end a round during a group's outage. | Fixed; `test_data_groups.py` |
 | `/v1/findings?loop=` revealed the redacted sender of a joint finding. | Fixed; `test_owner_findings.py` |
-| The spacing can delay a round past the end of its time of day. With every round delayed by 2.25 hours, a retest took 114 hours instead of 36, and its verdict was right. | Open |
+| The spacing can delay a round past the end of its time of day. With every round delayed by 2.25 hours, a retest took 114 hours instead of 36, and its verdict was right. | [Fixed](moving-borders.md#times-of-day) |
 | Without a group's quorum, `/readyz` fails on its healthy member too, so a load balancer can drop nodes that still deliver stops. | Open |
 
 ## Review of changed tests and checks since a0281605

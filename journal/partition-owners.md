@@ -89,4 +89,4 @@ A retry now rewrites the counter only if no one else has, so one save of each ge
 - Every owner loads the whole ledger at the start of a sweep, and watches all demands to keep its own. Both need keys by partition, which data groups will bring.
 - An owner groups all loops again for a fleet version, at about 3 microseconds a loop. Versions that no runner waits for get a tenth of its time.
 - The leader keeps every demand with its payload, which is about 2 kB a loop.
-- An owner whose heartbeat and status are current, but whose plan never ends, is not replaced.
+- An owner whose plan never ends now times out and withdraws the acknowledgment of its record, so the leader replaces it. Its thread cannot be stopped. A small fleet's leader has no such timeout.
