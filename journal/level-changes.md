@@ -6,9 +6,9 @@ On [composed plants](composed-plants.md) from seed 36000, 10 of 300 strong coupl
 
 | class | plants | evidence in the sweep | remedy |
 | --- | --- | --- | --- |
-| The response needs a longer push: a queue, a thermostat, a relay behind a lag. | 11 | None, or one shift | [Long pushes](long-pushes.md) |
-| A tank or a latch moves once, early, and stays there. | 10 | One lasting step or ramp | This rule |
-| The level ramps or switches in only some pulses, and the model fits that as drift or shifts. | 4 | Changes that begin in one probe's pulses | This rule |
+| The response needs a longer push: a queue, a thermostat, a relay behind a lag. | 9 | None, or one shift | [Long pushes](long-pushes.md) |
+| A tank or a latch moves once, early, and stays there. | 11 | One lasting step or ramp | This rule |
+| The level ramps or switches in only some pulses, and the model fits that as drift or shifts. | 5 | Changes that begin in one probe's pulses | This rule |
 | A moving median or maximum keeps the own transient, which inflates the noise unit. | 2 | A large stated bound | None |
 | A gain is too low at the sweep's time of day. | 2 | None | Later sweeps |
 
@@ -24,7 +24,7 @@ The [saturation rule](saturated-channels.md) saw only steps between two readings
 - **A level that never returns leaves its senders without a verdict**, but only those whose pulses may have moved it. An unrelated deployment costs those pairs until a retest.
 - **Changes during the sender's own trials do not count against it.** A relay that the trials switch had outvoted its own pulses.
 
-Candidates were tried on saved channels at the moment of their clearance: the 29 above, 8,554 of a generated fleet and 305 on real traces.
+Candidates were tried on saved channels at the moment of their clearance: 25 of those plants, 8,554 clearances of a generated fleet and 305 on real traces.
 
 ## What failed
 
@@ -42,4 +42,4 @@ Candidates were tried on saved channels at the moment of their clearance: the 29
 
 A tank at its limit shows the harmful probe only after the helpful one has moved it. In one plant, the model had fitted both ramps at 41 standard errors, and step tests from the limit then removed the harm. Such a ramp now stays listed.
 
-Where no pulse happens to follow a helpful one, the harm is still hidden. Requesting both probes in up to six further holds listed it in none of three plants that made that request, so it was not kept.
+Where no pulse happens to follow a helpful one, the harm is still hidden. Requesting both probes in up to six further holds changed the result of none of eight simulated tanks and two composed plants. Most of the tanks never made the request, because their pairs stayed open. It was not kept.

@@ -2,8 +2,8 @@
 
 ## Problem
 
-A response that starts after a minute of load leaves no trace in a screening pulse ([W9](bugs/detection/W9.md)). It was the largest class of wrong clearances:
-11 of 29 traced [composed plants](level-changes.md), and all 4 of the 28 models in `benchmarks/infrastructure` that were cleared (a token bucket, burst credits, a write cache and a staged chiller).
+A response that starts after a minute of load leaves no trace in a screening pulse ([W9](bugs/detection/W9.md)). It caused
+9 of 29 traced clearances of [composed plants](level-changes.md), and all 4 among the 28 models in `benchmarks/infrastructure` (a token bucket, burst credits, a write cache and a staged chiller).
 
 ## Design
 

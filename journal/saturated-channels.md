@@ -1,5 +1,7 @@
 # Saturated channels
 
+[level-changes.md](level-changes.md) has replaced the part of this design that concerns shifts.
+
 ## Problem
 
 On [composed plants](composed-plants.md) from seed 11000, 11 of 300 strong couplings were cleared. Plotting each one's readings beside the pulses gave five causes.
