@@ -37,6 +37,7 @@ Candidates were tried on saved channels at the moment of their clearance: 25 of 
 | The chance of the changes uses all of the sender's pulses | Looks at the other probe filled the holds, and diluted four of four changes. Each probe is now tested too. |
 | Frequent changes that inflate the noise unit count | Evenly spaced pulses met a periodic job in 22 of 28 cycles. The raw readings test those. |
 | A chance of 10% ends the pair | With ramps and smaller changes, random shifts reached it. |
+| Any changes that gather in the pulses end the pair | A neighbour that reports no trials optimized during the requested pulses, and held for the other looks. Changes of random signs amid such trials now end no pair. |
 
 ## Hidden harms
 

@@ -130,3 +130,16 @@ def test_drift_between_distant_holds_is_no_level_change():
     channel = build_channel()
     add_holds(channel, [0, 100, 100])
     assert not find_level_changes(channel).changes
+
+
+@pytest.mark.parametrize(
+    ("signs", "is_exposed", "expected"),
+    [([1, -1, -1, 1], True, False), ([1, -1, -1, 1], False, True), ([1, 1, 1, 1], True, True)],
+)
+def test_changes_of_random_signs_amid_unreported_trials_end_no_pair(signs, is_exposed, expected):
+    hold, channel = Hold(width=8), build_channel(sender_ids="bc")
+    explorers = [(1, 0.0, 0.0, False, False)] * is_exposed
+    for sign in signs:
+        hold.is_cleared(channel, 30.0 * sign * hold.compute_response() + hold.draw_noise(0), explorers)
+    channel.model.neighbors.clear()
+    assert isinstance(saturation.evaluate_rule(channel, [0]).get(0), Undecidable) == expected

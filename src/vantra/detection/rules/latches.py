@@ -4,6 +4,7 @@ A latch, a tank or a thermostat responds to only some pulses, and may never resp
 """
 
 import math
+from collections import defaultdict
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -12,6 +13,7 @@ from scipy.special import bdtrc
 
 from vantra.detection.arrays import BoolArray
 from vantra.detection.channel import ChannelState
+from vantra.detection.evidence import EXPLORER_DTYPE
 from vantra.detection.model.events import list_edges, mark_exploration, mark_pulses
 from vantra.detection.model.responses import MAX_LONG_DELAY_TRIALS
 from vantra.detection.rules.interface import MeasurementRequest, Undecidable
@@ -25,6 +27,7 @@ TAIL_TRIALS = 3  # A change that begins this long after a pulse and the own dela
 MIN_CHANGE_RATIO = 2  # Of the pulses with a change to the channel's other changes, for a suspected latch.
 MIN_PULSE_COUNT = 3  # With a change, for a pair that is never cleared.
 MAX_CHANCE = 0.02  # That so many changes meet the pulses of any sender, for such a pair.
+MAX_SIGN_AGREEMENT = 0.6  # The mean sign of each probe's changes, if those signs are random.
 SUSPECT_CHANCE = 0.1  # The same, for further looks on a channel with frequent changes.
 MIN_CYCLE_COUNT = 2  # Holds with a long pulse of each opposite probe, after the last change.
 # Their pulses last for this multiple of the horizon and of the last one with a change, within this fraction
@@ -108,6 +111,26 @@ def _compute_chance(
         chance = float(bdtrc(sum(x.probe in group for x in changed) - 1, total_count, fraction))
         chances.append(chance * len(probes) / len(group))
     return min(chances)
+
+
+def _may_be_exploration(
+    channel: ChannelState, changes: Sequence[LevelChange], changed: Sequence[_Pulse]
+) -> bool:
+    """Return whether the changes in the pulses `changed` have random signs, and met unreported trials.
+
+    Such a loop may hold for the other looks, which concentrates its changes in the requested pulses.
+    """
+    signs, exposed_count = defaultdict[int, float](float), 0
+    for pulse in changed:
+        change = next(x for x in changes if pulse.start < x.detected_at <= pulse.tail_end)
+        signs[pulse.probe] += math.copysign(1.0, change.size)
+        segment = channel.model.segments[pulse.hold]
+        others, time = np.frombuffer(segment.explorers, EXPLORER_DTYPE), change.start - segment.start
+        exposed_count += bool(
+            (~others["has_log"] & ((time < others["start"]) | (time > others["end"]))).any()
+        )
+    is_random = sum(map(abs, signs.values())) <= MAX_SIGN_AGREEMENT * len(changed)
+    return is_random and 2 * exposed_count > len(changed)
 
 
 def _find_irreversible_cause(
@@ -194,7 +217,8 @@ def examine_changes(channel: ChannelState, history: LevelHistory, sender: int) -
         chance = _compute_chance(times[times < end], pulses, changed, len(changed) + other_count)
         chance *= len(set(channel.tests["sender"].tolist()))
     if chance < MAX_CHANCE:
-        return Undecidable(UndecidedReason.IRREGULAR_RESPONSE)
+        is_explained = _may_be_exploration(channel, history.changes, changed)
+        return None if is_explained else Undecidable(UndecidedReason.IRREGULAR_RESPONSE)
     causes = [*changed, *_list_possible_causes(channel, history.changes, pulses)]
     # Shorter pulses cannot refute a change that each long one of a probe has had.
     long_pulses = [x for x in pulses if x.is_long]
