@@ -33,9 +33,11 @@ detector's code, tests or design, and no block or range has changed since its fi
 | fea08a65, with [counters, levels and step tests](counters-and-levels.md) | 11000 to 11299 | 275 | 14 | 11 | 2 | 420 of 481 | 35.9 | 33 |
 | 87fea58a | 31000 to 31299 | 282 | 8 | 10 | 1 | 432 of 489 | 43.9 | 35 |
 | 84d9645a, with [the saturation rule](saturated-channels.md) and [single pulses](single-pulses.md) | 31000 to 31299 | 282 | 13 | 5 | 0 | 454 of 494 | 38.4 | 38 |
+| cd92071e | 36000 to 36299 | 280 | 10 | 10 | 1 | 453 of 489 | 37.9 | 31 |
+| 0998c6e1, with [long pushes](long-pushes.md) and [level changes](level-changes.md) | 39000 to 39299 | 279 | 16 | 5 | 1 | 447 of 493 | 40.9 | 37 |
 
-No run had a false detection among its five uncoupled pairs for each plant. Seeds below 10000, and from 11000 to 12299, have been used for debugging. A later figure needs new ones.
-The last row includes other changes of the detector and the planner. Its sizes within 25%, whatever their errors, are 388 against 372, and 69 errors exceed 25% in both rows.
+No run had a false detection among its five uncoupled pairs for each plant. Seeds below 10000, from 11000 to 12299, and from 31000 to 39299 have been used for debugging. A later figure needs new ones.
+The last two rows have different seeds, so their difference is only suggestive. The row of 84d9645a includes other changes of the detector and the planner. Its sizes within 25%, whatever their errors, are 388 against 372, and 69 errors exceed 25% in both rows.
 The block from 11000 has 43 integrators and the one from 10000 has 64, so part of the difference between their rows is the draw.
 
 The release, on seeds 10000 to 10299 (`docs/error-rates.md` has the current table):

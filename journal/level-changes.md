@@ -44,3 +44,11 @@ Candidates were tried on saved channels at the moment of their clearance: 25 of 
 A tank at its limit shows the harmful probe only after the helpful one has moved it. In one plant, the model had fitted both ramps at 41 standard errors, and step tests from the limit then removed the harm. Such a ramp now stays listed.
 
 Where no pulse happens to follow a helpful one, the harm is still hidden. Requesting both probes in up to six further holds changed the result of none of eight simulated tanks and two composed plants. Most of the tanks never made the request, because their pairs stayed open. It was not kept.
+
+## Results and cost
+
+On the unseen seeds 39000 to 39299, 5 of 300 were cleared and one harm was hidden, so **both targets are still missed**. Three of the five and the harm have a moving maximum, whose own transient outlasts the fitted own lag.
+That class is now the largest. A latch behind a delay of 90 s and a thermostat behind backlash that never moved are the other two.
+
+The rule requested nothing in six generated fleets of 100 loops, and at most 2.1 loop-hours in each of 24 fleets of 6 loops. On 12 real traces, 17 of 1,800 pairs ended as `irregular_response` although they were uncoupled.
+The nine that were traced had met a real level shift. That is the price of not clearing a latch that moves once.

@@ -14,6 +14,17 @@ A response that starts after a minute of load leaves no trace in a screening pul
 - **The planner defers them** until their resource has no other work (`planning/rounds/long_pushes.py`). One pulse then serves all receivers, and no long pulse falls among the looks and trains of another pair.
 - **Later looks stay as long**, if the channel had no excursions. Otherwise 22 short pulses refuted the two outliers that a long one had shown.
 
+## Cost
+
+| ideal sweeps, loop-hours | before | with this rule and [level changes](level-changes.md) |
+| --- | --- | --- |
+| 100 generated loops without a resource of under eight members, seeds 8811 and 8813 | 1,358 | 1,358 |
+| The same with one or two such resources, seeds 8812, 8814, 8819, 8820 | 2,702 | 2,782 |
+| 12 real traces, 6 loops, seed 21; before is cd92071e, so other changes count too | 252 | 419 |
+
+Eight of 20 generated fleets have such a resource, so their mean rises by about 1.2%. The worst rose by 4.2%. In fleets of 6 loops, about a third of the held time is in rounds with this rule's requests.
+Its later looks stay long even where only noise has reopened a test, which is a likely saving.
+
 ## Options
 
 | option | result |
