@@ -26,8 +26,8 @@ One takes 0.24 s for 2,000 connections, so we estimate over a second with 5,700 
 
 ## A cold start
 
-With those changes, 500,000 agents that connected at once still never finished. Each worker spent half of its time on the others' presence, so its heartbeats were late, and it ended all of its sessions.
-In a further attempt, one slow etcd member had the same effect. These changes are tested alone, and were not measured alone on separate machines:
+With the first of those changes, 500,000 agents that connected at once still never finished. Each worker spent half of its time on the others' presence, so its heartbeats were late, and it ended all of its sessions.
+In a further attempt, one slow etcd member had the same effect. The following changes have tests, but [did not suffice](#the-outcome-at-500000-loops):
 
 | change | reason |
 | --- | --- |
@@ -43,6 +43,18 @@ We first kept the sessions only if the worker's own event loop was late. That mi
 
 After a restart of all nodes, no worker loaded its state within 150 s. Presence came in pages of 18 MB, and each timeout started it, or the fleet's snapshot, again.
 A failed page or chunk is now repeated, and a page of presence has 128 keys. We had 80 clients load 25 MB of each from one etcd, all on one core: **none finished within 130 s before, and all finish within 66 s.** With 30 clients it took 30 and 24 s.
+
+## The outcome at 500,000 loops
+
+**These changes do not make 500,000 loops survive a fault or a restart.** Each row is one run on 25 nodes.
+
+| commit | result |
+| --- | --- |
+| a429ae44, with the first table's changes | It held 287,000 loops for 15 minutes, with a median grant of 25 ms and a p99 of 90 to 1,000 ms. Then one node was cut off, and the whole fleet lost its sessions within 60 s. The control etcd went from 1.9 to 3.6 cores, and heartbeats were late everywhere. |
+| 4ac33ee6, with those for the cold start, and agents of a429ae44 | After a restart of all nodes, the workers now loaded their state. But after 6 minutes only about half of the agents were connected, workers kept losing their quorum, and operators could not connect. The control etcd used 3.9 cores. |
+
+The likely limit is that the control etcd sends every change of presence to all 110 processes. Cheaper and rarer updates only postpone that; a worker would have to watch its own partitions' loops alone.
+A failover with the later changes, and the agents' pauses, were not run at this size.
 
 ## What it costs
 
