@@ -109,3 +109,30 @@ With `--churn 0.01`, seed 80201 cost 2,730 loop-hours in 32.8 hours. Seed 80202 
 It has no control with faults alone.
 
 Two thirds of the duration is still the tail. Bystanders that cannot align to a lagged response, and sizing for which everyone holds, are what separates the two costlier fleets from the target.
+
+## 400 loops at 1dd92f24
+
+Whole simulations of `generate_scenario.py` with new seeds, one run each. `score_run.py` finds no violation. The mean is 2,708 loop-hours and 28.1 hours, which **meets 2,800 and 30**, and is 2.4 times the fair bound.
+These are other fleets than the ones above, so the difference may partly be the fleets.
+
+| seed | 44101 | 44102 | 44103 |
+| --- | --- | --- | --- |
+| Held loop-hours; the fair bound | 2,721; 1,088 | 2,666; 1,138 | 2,736; 1,131 |
+| Sweep hours; the fair bound | 27.7; 9.3 | 28.2; 9.8 | 28.5; 12.2 |
+| Couplings missed | 1 of 602 | 0 of 539 | 0 of 548 |
+| False detections | 0 of 22,694 | 0 of 22,793 | 2 of 23,271 |
+
+| mean loop-hours | total | receiver | bystander | settling | sender | other |
+| --- | --- | --- | --- | --- | --- | --- |
+| First looks | 1,299 | 1,265 | | 22 | 12 | |
+| Confirmations | 451 | 69 | 336 | 3 | 33 | 10 |
+| Retests of the mean | 406 | 283 | | 49 | 70 | 5 |
+| Washouts | 192 | 30 | | 145 | 16 | 1 |
+| Idle time and handovers | 93 | | | | | 93 |
+| Event rates | 89 | 47 | | 20 | 21 | |
+| Sizing | 72 | 22 | 29 | | 20 | |
+| Others | 106 | 79 | | 14 | 12 | 1 |
+| **Total** | **2,707** | 1,795 | 365 | 251 | 185 | 111 |
+
+First looks alone are 1.2 times the bound. Twice the bound is 470 loop-hours away, which is more than all bystanders take. The screening after a sweep adds 40 loop-hours.
+With `--loops 150 --mixed-channels`, seed 44106 cost 2,697 loop-hours in 87 hours, against a bound of 666 and 20, without a miss or a violation.
