@@ -3,7 +3,7 @@
 ## Problem
 
 The contract cases had more sizes off by over 25% than in release 0.4.0: 38 and 24 of 630, against 21 and 16. The stated errors were equal, so we had suspected noise.
-Listing each coupling of both versions on the same seeds showed otherwise. The excess consisted of a few sizes at a fifth to a third of the truth, all of slow or delayed responses.
+Listing each coupling of both versions on the same seeds showed otherwise. Part of the excess consisted of a few sizes at a fifth to a third of the truth, all of slow or delayed responses.
 We then replayed each such sweep and printed the pair's state after every round. The [infrastructure plants](../benchmarks/infrastructure/plants.py) were traced in the same way.
 
 ## Causes
@@ -22,7 +22,30 @@ We then replayed each such sweep and printed the pair's state after every round.
 
 Shorter confirmations have raised the median error of an effect of `min_effect` from about 15% to 17%. [This diff](weak-sizing.diff) gives every confirmed effect with an error of over 15% up to three trains.
 Their errors fell to 14%, but the seven weak cases of one seed held 10% longer. A quarter of a default fleet's couplings would get such trains, which we estimate at 3% of its held time.
-The first change above had already closed the gap without it: 21 of 630 against the release's 25, on two seeds that had not been looked at.
+The first change above seemed to have closed the gap without it: 21 of 630 against the release's 25. **That was chance.** The larger comparison below still has a gap, mostly in the weak cases, so this diff is the next thing to measure.
+
+## The final comparison with release 0.4.0
+
+Both ran the commands of [docs/error-rates.md](../docs/error-rates.md) on the same unseen seeds, once each. The new code is 1dd92f24 for the contract cases, and b5af1899 for the others.
+The release's benchmark has no `--coupled-fraction`, so we set its constant.
+
+| release, and now | couplings | missed | over 25% wrong | beyond two errors | held hours a loop |
+| --- | --- | --- | --- | --- | --- |
+| Seven cases at `min_effect` | 420 | 6, 10 | 30, 42 | 8, 12 | 5.8, 4.6 |
+| Ten slow or delayed cases | 600 | 3, 3 | 3, 9 | 12, 16 | 6.1, 5.7 |
+| Cancelled effects | 60 | 0, 0 | 0, 0 | 0, 0 | 3.0, 2.3 |
+| Three cases of the spread | 180 | 0, 0 | 2, 3 | 8, 11 | 7.7, 10.3 |
+| 12 recorded traces | 360 | 3, 1 | | | 2.9, 4.6 |
+
+**The contract cases still have more wrong sizes than in the release**: 54 against 35, where it was 62 against 37 on earlier seeds. The weak cases hold a fifth less, which probably explains theirs. We did not trace the nine slow ones.
+
+On the traces, 17 of 1,440 uncoupled pairs have no verdict, against none. All nine that we looked at ended as `irregular_response`. Shortly before a310d33b, which added long pushes for small fleets, it was 2, with 8 misses and the same held time.
+An earlier comparison on three other seeds for each trace had held only 10% longer than the release, so the 59% depends on the seeds or on the changes in between. We did not separate those.
+
+The 210 irregular responses held 2,543 loop-hours in the release, and 3,223 shortly before a310d33b. The release had 12 effects beyond two errors, lacked one, and listed no false one.
+
+The changes of this entry cost the default fleet nothing that we could measure. Those for cycles, counters and rejected responses left two ideal sweeps of 100 loops identical, at 603 and 604 loop-hours (seeds 4102 and 4104).
+The first three were not measured alone there. On 49 composed plants with an integrator, a queue or a thermostat, the changes to the sizing gave 66 right sizes of 74 instead of 64 of 75. One plant with a wrong size became undecided.
 
 ## Not changed
 
