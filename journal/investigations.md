@@ -50,14 +50,16 @@ Cancelling experiments alone frees nothing: the loops still hold, and P5 rests o
 - A new round is better if over half of the remaining experiments are lost, or if no loop holds yet.
 
 The first version sent the preempted agents `CancelRound`. They then stop watching their guardrails, so every experiment that reaches one of them had to be cancelled too. That passed its tests on a chain of resources.
-But in a generated fleet of 400 loops, the 54 neighbors of one loop are on most of the resources, and both rounds were still cancelled. Now an agent ends only its hold, and keeps watching.
+But in a generated fleet of 400 loops, the 54 neighbors of one loop are on most of the resources, and both rounds were still cancelled. Now an agent ends only its hold, and keeps watching. The same investigation on the real cluster then cancelled 25 experiments.
 [The guide](../docs/incidents.md#measured-results) has what goes on.
 
 `python -m benchmarks.fault_schedules --partitions --investigations --scripted-detector` broke no invariant in 12 schedules from seed 200, with 23 preempted rounds.
 
 ## Open
 
-- On a real cluster, converged seed 3010 had not ended after 2 hours. All 39 virtual repetitions confirmed it, one after 163 minutes. The real runs were not repeated with the bound.
+- On a real cluster, converged seed 3010 had not ended after 2 hours. All 39 virtual repetitions confirmed it, one after 163 minutes.
+- With the bound, a real cluster ranked 17 of 20 exploring and 17 of 20 converged senders first within 15 minutes. A second series with five incidents at once instead of ten (`--first-seed 8001`) was stopped early.
+  Of its finished runs, 8 of 9 and 15 of 15 were both first and confirmed in time, but a slow run is more likely to be unfinished. The first round was not shortened, since that costs readings, and only 17 exploring senders were confirmed in time.
 - On development seeds, nearly all late results had a time constant of 30 s, where adjacent intervals overlap in the response.
 - A finding by holds alone needs two confirming rounds, so about 84 minutes.
 - If a fault voids every train, nothing is confirmed by pushes.

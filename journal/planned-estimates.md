@@ -38,7 +38,9 @@ We traced the misses on seeds 35000 and 35003 to 35005, and then on 36000 to 360
 | Investigations with a cause: 0.2 to 1.0 | The causes were the map's harms of 3 to 5 noise units, not one of 10 | The map's sizes, and up to 3 suspects |
 | Investigations without a cause: 1.0, or 0.25 to 0.6 | With a cap of 900 s, over half of them needed further searches | The longest course is stated too |
 
-With the changes from the first four fleets, the second four had 24 of 35 estimates within the factor, without the investigations. [The guide](../docs/costs.md#measured-results) has the result with all changes.
+With the changes from the first four fleets, the second four had 24 of 35 estimates within the factor, without the investigations. [The guide](../docs/costs.md#measured-results) has the result with all changes: 44 of 72 on new fleets, **so the target is still missed**.
+That is less than the earlier 39 of 52, on other fleets and with another detector. The old estimator was not run on the new fleets, so the gain of the changes is not shown. The median ratio is now 1.05, and what remains is mostly spread: a pair's retest, whose factor is 1, was within 1.5 in only 17 of 30.
+The median for a loop's retest became 1.28, so its factor may be too large.
 
 These failed:
 
