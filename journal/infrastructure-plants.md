@@ -62,9 +62,11 @@ Every other run found it.
 | run | complete and safe | complete and unsafe | incomplete |
 | --- | --- | --- | --- |
 | Real, cd92071e, cancelled after 20 h | 21 | 0 | 6 |
+| Real, 1dd92f24, cancelled after 8 h | 17 | 0 | 10, of which 9 were still running |
 | Virtual, 1dd92f24, seed 1, the first 13 plants | 11 | 1 | 1, stopped after a CPU-minute |
 
 The unsafe limit is that of `consumer_lag`, and is the same at cd92071e with that seed. It allows a utilization of 98%, where the harm is 1.4 tolerances.
+A cancelled diagnosis is marked incomplete, and its range can be far too wide: three of those nine allowed 3 to 56 tolerances.
 Three of the incomplete ranges at cd92071e ended at `neutral` on the harmful side, although that side is harmless up to a threshold.
 
 ### Incidents
@@ -74,7 +76,7 @@ On `burst_credits`, whose exploring sender rarely uses up the credits, it tested
 
 ## The tutorial
 
-`make demo` and every step of [Getting started](../docs/getting-started.md) worked from a fresh clone at cd92071e. These points were puzzling:
+`make demo` and every step of [Getting started](../docs/getting-started.md) worked from a fresh clone at cd92071e. At 1dd92f24, the sweep took 4 minutes and the diagnosis 15 again. These points were puzzling:
 
 | observation | change |
 | --- | --- |
