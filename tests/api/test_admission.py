@@ -247,7 +247,8 @@ async def test_cancelled_waiter_returns_its_slot():
 
 @pytest.mark.parametrize(("node_count", "slowdown"), [(1, 1), (24, 4)])
 async def test_connections_are_accepted_in_bursts_at_a_limited_rate(monkeypatch, node_count, slowdown):
-    monkeypatch.setattr(listener, "FULL_RATE_HANDSHAKE_COUNT", listener.BURST_HANDSHAKE_COUNT)
+    if node_count > 1:  # With one node, the cluster's rate limit would mask the worker's own.
+        monkeypatch.setattr(listener, "FULL_RATE_HANDSHAKE_COUNT", listener.BURST_HANDSHAKE_COUNT)
     event_loop, accepted_times = asyncio.get_running_loop(), []
 
     class RecordingProtocol(asyncio.Protocol):

@@ -15,7 +15,7 @@ from tests.simulation.schedules import list_failed_checks
 from vantra.coordinator.sweeps import owner, receivers
 from vantra.coordinator.sweeps.round_writer import RoundWriter
 from vantra.planning.sweeps.ownership import bundle_components, distribute_partitions
-from vantra.planning.sweeps.partitions import MAX_RING_COUNT, find_partition_number
+from vantra.planning.sweeps.partitions import find_partition_number
 from vantra.simulation.faults.round_overlaps import RoundOverlaps
 from vantra.simulation.faults.schedule import PLAN_TRIGGER, Fault, Kind, Target
 from vantra.simulation.timeline import Timeline
@@ -167,9 +167,10 @@ def test_owner_loads_only_the_demands_of_its_partitions(monkeypatch):
     async def script(deployment):
         await deployment.start_sweep()
         await asyncio.sleep(HOUR)
-        # Each has the rings that it may hold and one more, and a ring of the chain has at most two loops.
-        max_overlap = 2 * 2 * (MAX_RING_COUNT + 1)
-        assert len(views) == 2 and sum(len(x.demands) for x in views) <= len(loops) + max_overlap
+        # An owner loads half of the chain, the 3 rings that it may hold and one more. A ring has 2 loops.
+        max_demand_count = (len(loops) + 1) // 2 + 4 * 2
+        assert len(views) == 2 and all(len(x.demands) <= max_demand_count for x in views)
+        assert sum(len(x.demands) for x in views) < 2 * 0.6 * len(loops)
         assert {x for view in views for x in view.demands} >= {loop.id for loop in loops}
 
     monkeypatch.setattr(owner, "SweepReceivers", record_view)

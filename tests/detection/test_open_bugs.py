@@ -5,10 +5,13 @@ import pytest
 from tests.detection.response_plant import Response, ResponseSweep
 
 
-def test_large_coupling_that_is_inactive_in_the_first_round_is_not_cleared():
+@pytest.mark.parametrize(
+    "loop_ids", ["abcdef", pytest.param("abcdefgh", marks=pytest.mark.xfail(strict=True, reason="W5"))]
+)
+def test_large_coupling_that_is_inactive_in_the_first_round_is_not_cleared(loop_ids):
     pairs, cleared_count = ["ab", "bc", "cd", "de", "ef", "fa"], 0
     for seed in range(8):
-        sweep = ResponseSweep("abcdef", [], seed)
+        sweep = ResponseSweep(loop_ids, [], seed)
         sweep.run_rounds(1)
         sweep.plant.responses = [Response(x, 20) for x in pairs]
         verdicts = sweep.run_to_deadline()

@@ -24,7 +24,7 @@ def test_size_is_within_two_errors_at_any_lag(lag):
     assert not exceeds_rate(outside_count, 60, 0.07)
 
 
-def map_two_part_responses(fast_gain, slow_gain, seed):
+def map_two_part_responses(fast_gain, slow_gain, seed, loop_ids="abcdef"):
     """Return the effects of three couplings whose slow parts have a time constant of 300 s."""
     pairs = ["ab", "cd", "ef"]
     parts = [
@@ -32,7 +32,7 @@ def map_two_part_responses(fast_gain, slow_gain, seed):
         for x in pairs
         for gain, seconds in ((fast_gain, 0), (slow_gain, 300))
     ]
-    verdicts = StrictSweep(build_scenario("abcdef", parts), seed).run_rounds()
+    verdicts = StrictSweep(build_scenario(loop_ids, parts), seed).run_rounds()
     return [verdicts[tuple(x)].effects[0] for x in pairs]
 
 
@@ -60,10 +60,12 @@ def test_opposite_slow_part_reverses_a_confirmed_sign_only_if_that_is_certain(sl
     assert all(x.effect * expected_sign > 0 for x in effects)
 
 
-def test_response_without_a_slow_part_rarely_gets_longer_pushes(monkeypatch):
-    # The long pushes for the senders' uncoupled pairs would count toward `longest_push_seconds`.
-    monkeypatch.setattr(duration, "evaluate_rule", lambda *_: {})
-    effects = [x for seed in range(10) for x in map_two_part_responses(4, 0, seed)]
+@pytest.mark.parametrize("loop_ids", ["abcdef", "abcdefgh"])
+def test_response_without_a_slow_part_rarely_gets_longer_pushes(loop_ids, monkeypatch):
+    if len(loop_ids) - 1 <= duration.MAX_SENDER_COUNT:
+        # The long pushes for the senders' uncoupled pairs would count toward `longest_push_seconds`.
+        monkeypatch.setattr(duration, "evaluate_rule", lambda *_: {})
+    effects = [x for seed in range(10) for x in map_two_part_responses(4, 0, seed, loop_ids)]
     assert not exceeds_rate(sum(x.longest_push_seconds > 150 for x in effects), 30, 0.05)
 
 

@@ -1,5 +1,6 @@
 """Long holds supply washouts at no cost, also under drift and after a washout was requested."""
 
+import itertools
 import string
 
 import pytest
@@ -111,13 +112,20 @@ def list_washout_leads(sweep):
     return leads
 
 
-@pytest.mark.parametrize("loop_ids", ["ab", "abcde"])
-def test_receiver_records_only_the_end_of_a_washout_but_every_pulse_after_it(loop_ids, monkeypatch):
-    # A receiver that sends a long push holds for it, also during a washout.
-    monkeypatch.setattr(duration, "evaluate_rule", lambda *_: {})
+@pytest.mark.parametrize(
+    ("loop_ids", "has_duration_rule"),
+    [*itertools.product(["ab", "abcde"], [True, False]), ("abcdefgh", True)],
+)
+def test_receiver_records_only_the_end_of_a_washout_but_every_pulse_after_it(
+    loop_ids, has_duration_rule, monkeypatch
+):
+    if not has_duration_rule:
+        monkeypatch.setattr(duration, "evaluate_rule", lambda *_: {})
     leads = [x for seed in range(4) for x in list_washout_leads(ResponseSweep(loop_ids, [], seed))]
-    assert any(receiver_lead < 35 for _, receiver_lead in leads)
-    assert all(receiver_lead >= 10 for _, receiver_lead in leads)
+    assert leads and all(receiver_lead >= 10 for _, receiver_lead in leads)
+    # A receiver that sends a long push holds for it, also during a washout.
+    if not has_duration_rule or len(loop_ids) - 1 > duration.MAX_SENDER_COUNT:
+        assert any(receiver_lead < 35 for _, receiver_lead in leads)
 
 
 def test_receiver_records_the_whole_washout_once_a_masked_response_has_shown():

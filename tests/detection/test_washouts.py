@@ -120,14 +120,16 @@ def test_pairs_are_cleared_if_an_agent_allows_only_shorter_holds(seconds):
 @pytest.mark.parametrize(
     "fields", [{"min_dwell_seconds": 120}, {"parameters": {"x": Parameter(-1, 0, 1, max_slew_rate=1 / 60)}}]
 )
-def test_dwell_time_or_ramp_wastes_no_washout(fields, monkeypatch):
-    # The bound on the held time is that of the first looks and the washouts.
-    monkeypatch.setattr(duration, "evaluate_rule", lambda *_: {})
+@pytest.mark.parametrize(("has_duration_rule", "max_held_hours"), [(False, 4), (True, 6)])
+def test_dwell_time_or_ramp_wastes_no_washout(fields, has_duration_rule, max_held_hours, monkeypatch):
+    # The first looks and the washouts take up to 4 loop-hours, and the long pushes add up to 50%.
+    if not has_duration_rule:
+        monkeypatch.setattr(duration, "evaluate_rule", lambda *_: {})
     scenario = build_scenario("ab", [])
     fleet = replace(scenario.fleet, loops=tuple(replace(x, **fields) for x in scenario.fleet.loops))
     sweep = StrictSweep(dataclasses.replace(scenario, fleet=fleet), 0)
     assert [x.coupled for x in sweep.run_rounds().values()] == [False] * 2
-    assert sweep.held_seconds < 2 * 2 * 3600
+    assert sweep.held_seconds < max_held_hours * 3600
 
 
 def end_long_holds(sweep, reason):

@@ -104,8 +104,6 @@ def test_without_phase_validation_a_verdict_cites_an_interrupted_hold(monkeypatc
 
 def test_without_verdict_ordering_a_delayed_write_replaces_newer_verdicts(monkeypatch):
     commit = MemoryStore.commit
-    # The duplicates undo each receiver's progress, so only a pair that needs few holds gets a verdict.
-    monkeypatch.setattr(duration, "evaluate_rule", lambda *_: {})
 
     def run_with_delayed_write(seed, has_compares, scenario=None):
         """Each receiver's first write is delivered again after its later writes, for a few hours."""
@@ -126,6 +124,10 @@ def test_without_verdict_ordering_a_delayed_write_replaces_newer_verdicts(monkey
         return list_failed_checks(run_faults(scenario=scenario, seed=seed))
 
     assert not run_with_delayed_write(0, True, create_scenario(couplings=[], min_effect=20))
+    assert not any(run_with_delayed_write(seed, has_compares=True) for seed in SEEDS)
+
+    # Without compares, the duplicates reset each receiver before its long pushes, so no verdict is saved.
+    monkeypatch.setattr(duration, "evaluate_rule", lambda *_: {})
     assert not any(run_with_delayed_write(seed, has_compares=True) for seed in SEEDS)
     assert any("lost_verdict" in run_with_delayed_write(seed, has_compares=False) for seed in SEEDS)
 
