@@ -72,6 +72,26 @@ The tuner wrote nothing in between, so no rest was shortened. The check is uncha
 | The wrapping counter | **Restored** to three seeds. Declared as a gauge it is cleared, which is a known issue and now a strict expected failure. |
 | The control of `test_pulse_review.py` | Tightened from 2 seeds of 4 to 1. The old 0 fails because the product also lists that harm without the rule, which is no wrong answer. |
 
+## Review of the checks that lost lines since cd92071e
+
+A second reviewer read every such change, and ran the looser tests without their relaxation.
+
+| check | finding | state |
+| --- | --- | --- |
+| `faults/round_overlaps.py` | The exemptions for preempted loops and an investigation's neighbors are intended, but had no control. They are also wider than the product needs: they cover unexpired leases, the preempted loops of a round with priority, and a neutral hold in a sweep. | `test_round_overlaps.py` adds seven cases. A checker without those three exemptions found no violation in 25 schedules with 45 preempted rounds (from seeds 4610000 and 4620000). |
+| `test_owners.py` | Looser. It bounded only the sum of two owners, with the product's own constant. | Each owner is bounded again, at 48 of 79 loops. They load 46 and 48, so the old 60% (47) cannot return; it holds for their mean. |
+| `test_guard_removal.py` | Looser. Only the control needs the `duration` rule switched off. | The guarded runs pass with and without the rule. |
+| `test_sizing.py`, `test_washout_cost.py` | Looser: the default rules were untested. With them, 10 of 30 effects on six loops have a long push, and no receiver on two or five loops skips most of a washout. | The old assertions pass with the default rules on eight loops. The minimum lead is checked at every size. |
+| `test_washouts.py` | Looser. With the default rules, the fleet with a dwell time holds for 4.9 loop-hours against the bound of 4. | A second case bounds the default rules at 6. |
+| `test_admission.py` | Looser for one node, where the patched cluster limit could mask the worker's own. | The original case runs unpatched. |
+| `test_open_bugs.py`, `test_open_releases.py` | The fixes cover at most six senders, so two open bugs lost their tests. | W5 is an expected failure on eight loops (4 of 48 cleared). The delayed timeouts have no such test. |
+| `benchmarks/estimates.py` | Looser. The total omits investigations, and an unconfirmed one is compared with the course with a cause. | docs/costs.md lists them separately. With them, 53 of 90 estimates (59%) are within a factor of 1.5, against 61%. |
+| `test_large_fleet.py`, `test_data_groups.py`, `test_round_passes.py` | Intended changes: a release waits up to 0.1 s, `/readyz` stays 200 without a group's quorum, and passes run above the held limit. | Each has assertions for the new behavior. |
+| All others | As strict or stricter | |
+
+A search for six or more repeated lines since 3c45936b found one new copy of logic in the source: `register_socket` and its groups, in `api/silent_agents.py` and `api/keepalives.py`.
+The other matches that were read are imports, parameter lists, constructors and field lists.
+
 ## Not checked
 
 - A completed sweep under faults, separate machines, a real power loss, or over 54 loops in a history.
