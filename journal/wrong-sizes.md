@@ -39,13 +39,66 @@ The release's benchmark has no `--coupled-fraction`, so we set its constant.
 
 **The contract cases still have more wrong sizes than in the release**: 54 against 35, where it was 62 against 37 on earlier seeds. The weak cases hold a fifth less, which probably explains theirs. We did not trace the nine slow ones.
 
-On the traces, 17 of 1,440 uncoupled pairs have no verdict, against none. All nine that we looked at ended as `irregular_response`. Shortly before a310d33b, which added long pushes for small fleets, it was 2, with 8 misses and the same held time.
-An earlier comparison on three other seeds for each trace had held only 10% longer than the release, so the 59% depends on the seeds or on the changes in between. We did not separate those.
+On the traces, 17 of 1,440 uncoupled pairs have no verdict, against none. All nine that we looked at ended as `irregular_response`. Shortly before a310d33b, which added long pushes for small fleets, it was 2, with 8 misses. [The held time](#the-held-time-on-recorded-traces) is explained below.
 
 The 210 irregular responses held 2,543 loop-hours in the release, and 3,223 shortly before a310d33b. The release had 12 effects beyond two errors, lacked one, and listed no false one.
 
 The changes of this entry cost the default fleet nothing that we could measure. Those for cycles, counters and rejected responses left two ideal sweeps of 100 loops identical, at 603 and 604 loop-hours (seeds 4102 and 4104).
 The first three were not measured alone there. On 49 composed plants with an integrator, a queue or a thermostat, the changes to the sizing gave 66 right sizes of 74 instead of 64 of 75. One plant with a wrong size became undecided.
+
+## The held time on recorded traces
+
+**Of the 61% above the release, 27 points were present at cd92071e, and the `duration` rule adds 34.** All other changes since cd92071e add 1% together, so we did not bisect them.
+Each entry sums 60 ideal sweeps of six loops, five for each trace. The final code is b5af1899. The rule was disabled with `MAX_SENDER_COUNT = 0`, and the accounts are the rounds' `planned_seconds`.
+
+| seeds from 46000; from 47000 | loop-hours | median run | largest run | missed of 360 | undecided of 1,800 |
+| --- | --- | --- | --- | --- | --- |
+| Release 0.4.0 | 1,037; 1,013 | 14.8; 16.2 | 45; 53 | 3; 1 | 0; 0 |
+| cd92071e | 1,307; 1,289 | 19.4; 17.0 | 89; 66 | 8; 5 | 1; 0 |
+| 3be7b279, the parent of a310d33b | 1,666 | 19.4 | 440 | 8 | 2 |
+| Final, without `duration` | 1,358; 1,264 | 19.4; 16.9 | 114; 58 | 5; 5 | 4; 3 |
+| Final | 1,666; 1,644 | 21.9; 22.3 | 120; 214 | 1; 0 | 17; 13 |
+
+**The wrong guess.** The totals before and after a310d33b were equal, so the rule had seemed to cost nothing. That was a coincidence: at 3be7b279, seed 46036 held 440 loop-hours, against 61 at cd92071e and 32 in the final code.
+Its other 59 runs held 1,226, against 1,246 at cd92071e. The earlier figures of 10% to 20% above the release came from only 36 runs each, on other seeds and commits.
+
+**The rule.** It lengthened 89 of the 120 runs, and the median difference is 5 loop-hours, so outliers do not explain its cost. Its own account has 295 of the 688 additional loop-hours, and the rest appears under other rules.
+Later looks keep the long width, and fewer trains are aligned: 43 of 120 against 63 of 112, on `53ea38`, `5f5533` and `e47b3b` from seed 46000. We did not trace why.
+With the rule, 1 of 720 couplings was missed instead of 10, and 30 pairs were undecided instead of 7.
+
+| loop-hours from seed 46000 | `duration` | `confirmation` | `raw_readings` | `saturation` | `release` | `event_rate` | other rules |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| cd92071e | 0 | 143 | 228 | 2 | 364 | 135 | 435 |
+| Final, without `duration` | 0 | 146 | 217 | 16 | 406 | 111 | 462 |
+| Final | 149 | 246 | 275 | 20 | 358 | 132 | 486 |
+
+| trace, from seed 46000 | release | cd92071e | final, without `duration` | final | largest changes from cd92071e to final |
+| --- | --- | --- | --- | --- | --- |
+| `53ea38` | 55 | 56 | 56 | 73 | `duration` 0 to 21, `sizing` 12 to 2, `confirmation` 10 to 14 |
+| `5f5533` | 39 | 40 | 40 | 66 | `duration` 0 to 19, `confirmation` 7 to 11, `further_effects` 1 to 1 |
+| `825cc2` | 101 | 69 | 79 | 125 | `duration` 0 to 17, `sizing` 2 to 17, `confirmation` 6 to 19 |
+| `ac20cd` | 65 | 86 | 95 | 116 | `duration` 0 to 15, `confirmation` 13 to 18, `event_rate` 4 to 8 |
+| `fe7f93` | 110 | 140 | 131 | 172 | `confirmation` 10 to 19, `further_effects` 4 to 11, `event_rate` 22 to 28 |
+| `1ef3de` | 132 | 136 | 152 | 168 | `raw_readings` 32 to 50, `duration` 0 to 8, `confirmation` 4 to 8 |
+| `c0d644` | 121 | 189 | 282 | 174 | `confirmation` 21 to 10, `calibration` 1 to 8, `sizing` 7 to 0 |
+| `257a54` | 106 | 236 | 161 | 240 | `raw_readings` 73 to 57, `event_rate` 39 to 28, `confirmation` 35 to 46 |
+| `5abac7` | 120 | 169 | 173 | 275 | `confirmation` 13 to 68, `raw_readings` 54 to 77, `sizing` 5 to 22 |
+| `8c0756` | 76 | 77 | 74 | 87 | `duration` 0 to 21, `sizing` 15 to 3, `release` 26 to 21 |
+| `cc0c53` | 68 | 68 | 74 | 85 | `duration` 0 to 18, `sizing` 16 to 5, `confirmation` 5 to 10 |
+| `e47b3b` | 44 | 41 | 41 | 86 | `duration` 0 to 21, `raw_readings` 0 to 14, `confirmation` 7 to 10 |
+
+**The older part** is on five traces, `fe7f93` to `5abac7` in the table: 870 loop-hours at cd92071e against 589. The other seven held 437 against 448.
+The release has no account by rule, but the [rule on raw readings](raw-readings-rule.md) was already known to cost more on bursts.
+
+**Open: single runs of 4 to 15 times their trace's usual time.** They occur with and without the rule, and a change of timing moves them to other seeds. We have their accounts, but not their causes.
+
+| commit | trace and seed | loop-hours | rounds | largest accounts |
+| --- | --- | --- | --- | --- |
+| 3be7b279 | `257a54`, 46036 | 440 | 201 | `event_rate`, `confirmation` |
+| Final | `257a54`, 46039 | 120 | 75 | `confirmation` |
+| Final | `c0d644`, 47032 | 214 | 103 | `release`, with 143 loop-hours, mostly for pushes of one sender |
+
+**The irregular responses** divide similarly: 2,543 loop-hours in the release, 3,265 at cd92071e, 3,223 shortly before a310d33b, and 3,916 after it. Timeouts account for 426 of the first 722. We did not run these with only the rule disabled.
 
 ## Not changed
 
