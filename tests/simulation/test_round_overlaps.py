@@ -54,9 +54,17 @@ async def list_conflicts(store, first_plan, preempted_ids, second_plan):
         pytest.param("c", "", build_plan(INVESTIGATION, "ab", "b"), False, id="neighbor only holds"),
         pytest.param("c", "", build_plan(INVESTIGATION, "ab", "b", "b"), True, id="neighbor pushes"),
         pytest.param("b", "", build_plan(INVESTIGATION, "db", "b"), True, id="neighbor holds in both rounds"),
+        pytest.param("c", "", build_plan(SWEEP, "ab", "b"), True, id="neutral hold in a sweep"),
+        pytest.param("abc", "ab", build_plan(INVESTIGATION, "a", start=110.0), True, id="unexpired leases"),
     ],
 )
 @run_on_cluster
 async def test_conflict_with_a_round_of_a_sweep(cluster, held_ids, preempted_ids, second_plan, has_conflict):
     first_plan = build_plan(SWEEP, held_ids, round_id=1, start=0.0)
     assert bool(await list_conflicts(cluster.store, first_plan, preempted_ids, second_plan)) == has_conflict
+
+
+@run_on_cluster
+async def test_preempted_loops_of_a_round_with_priority_are_not_exempt(cluster):
+    first_plan = build_plan(INVESTIGATION, "abc", round_id=1, start=0.0)
+    assert await list_conflicts(cluster.store, first_plan, "ab", build_plan(INVESTIGATION, "a"))

@@ -1,6 +1,7 @@
 """Checks in the store that no two unfinished rounds share a resource. It uses none of the planner's rules.
 
-Only a round with priority may use the loops that another round lists as preempted.
+Only a round with priority may use the loops that a sweep's round lists as preempted, and it must start at
+least `lease_seconds` after their preemption.
 """
 
 import asyncio
@@ -48,7 +49,8 @@ class RoundOverlaps:
 
     async def _check_rounds(self, data: MemoryStore) -> None:
         unfinished: dict[str, dict[str, set[str]]] = {}  # By header key, the result of `_list_held_names`.
-        preempted_ids: dict[str, set[str]] = {}  # By header key.
+        preemption_times: dict[str, dict[str, float]] = {}  # By header key and loop id.
+        priority_keys: set[str] = set()
         async with aclosing(follow_prefix(data, ROUND_PREFIX)) as updates:
             async for update in updates:
                 for change in update.changes:
@@ -56,15 +58,21 @@ class RoundOverlaps:
                         unfinished.pop(change.key, None)
                     elif change.key != ROUND_COUNTER_KEY:
                         header = HEADER_CODEC.decode(change.value)
-                        preempted_ids[change.key] = set(header.preempted_loops)
+                        preemption_times[change.key] = header.preempted_loops
                         if header.preempted_loops:
                             self.preempted_keys.add(change.key)
                         if change.key in unfinished:
                             continue
-                        has_priority, names = await _list_held_names(data, change.key, header)
+                        deadline, names = await _list_held_names(data, change.key, header)
+                        if deadline is not None:
+                            priority_keys.add(change.key)
                         self.concurrent_count += bool(unfinished)
                         for key, others in unfinished.items():
-                            held_ids = others.keys() - (preempted_ids[key] if has_priority else set())
+                            held_ids = set(others)
+                            if deadline is not None and key not in priority_keys:
+                                held_ids -= {
+                                    x for x, time in preemption_times[key].items() if time <= deadline
+                                }
                             other_names = set[str]().union(*(others[x] for x in held_ids))
                             if shared := other_names & set[str]().union(*names.values()):
                                 self.conflicts.append(f"{key} and {change.key} share {sorted(shared)}")
@@ -73,18 +81,20 @@ class RoundOverlaps:
 
 async def _list_held_names(
     data: MemoryStore, key: str, header: RoundHeader
-) -> tuple[bool, dict[str, set[str]]]:
-    """Return whether the round has priority, and by held loop the names of it and of its resources.
+) -> tuple[float | None, dict[str, set[str]]]:
+    """Return a deadline, and by held loop the names of it and of its resources.
 
+    The round may use the loops that were preempted by the deadline, which is None without priority.
     A neighbor that an investigation only holds records nothing, so other rounds may use its resources.
     """
     if (entry := await RoundRepository(data).load_plan(int(key.removeprefix(ROUND_PREFIX)))) is None:
-        return False, {}
+        return None, {}
     plan = PLAN_CODEC.decode(entry.value)
     names = {hold.loop: {f"loop {hold.loop}"} for hold in plan.holds}
-    passive_ids = {x.loop for x in plan.holds if x.position is HoldPosition.NEUTRAL}
+    passive_ids = {x.loop for x in plan.holds if plan.priority_id and x.position is HoldPosition.NEUTRAL}
     passive_ids -= {x.sender for x in plan.experiments}
-    for loop in (await FleetRepository(data).load_version(header.fleet_version)).fleet.loops:
+    fleet = (await FleetRepository(data).load_version(header.fleet_version)).fleet
+    for loop in fleet.loops:
         if loop.id in names and loop.id not in passive_ids:
             names[loop.id].update(f"resource {x}" for x in loop.resources)
-    return plan.priority_id > 0, names
+    return plan.start - fleet.settings.lease_seconds if plan.priority_id else None, names
