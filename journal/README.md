@@ -2,23 +2,24 @@
 
 One file for each design decision: the problem, the options with their numbers, and what failed. Figures are those of their
 time; [docs/](../docs) has the current ones. An entry that a later one supersedes says so at its top. Diffs are rejected designs.
+`generate_scenario.py`, `generate_varied_scenario.py`, `generate_contract_case.py`, `score_run.py` and `compute_fair_bound.py` are reference tools outside this repository.
 
 | subject | entries |
 | --- | --- |
-| Detection | [the test](cfar.md), [one model for screening](screening-model.md), [neighbours' curves](neighbor-curves.md), [a self-confirming noise scale](raw-scale.md), [deciding a test](test-decisions.md), [wrong clearances](wrong-clearances.md), [honest sizes](effect-sizes.md), [rare events and dead channels](idle-channels.md), [error codes](error-codes.md), [estimating a lag](lag-estimation.md), [other step responses](step-responses.md), [which push a verdict names](harmful-probe.md), [irregular responses](irregular-responses.md), [washouts](washouts.md), [the rule on raw readings](raw-readings-rule.md), [composed plants](composed-plants.md), [a shared false-alarm budget](false-alarm-pool.md), [independent rules](independent-rules.md), [counters and levels](counters-and-levels.md), [the detector's speed](detector-speed.md), [spiky channels](spiky-noise-unit.md), [saturated channels](saturated-channels.md), [single pulses](single-pulses.md), [long pushes](long-pushes.md) |
+| Detection | [the test](cfar.md), [one model for screening](screening-model.md), [neighbours' curves](neighbor-curves.md), [a self-confirming noise scale](raw-scale.md), [deciding a test](test-decisions.md), [wrong clearances](wrong-clearances.md), [honest sizes](effect-sizes.md), [rare events and dead channels](idle-channels.md), [error codes](error-codes.md), [estimating a lag](lag-estimation.md), [other step responses](step-responses.md), [which push a verdict names](harmful-probe.md), [irregular responses](irregular-responses.md), [washouts](washouts.md), [the rule on raw readings](raw-readings-rule.md), [composed plants](composed-plants.md), [a shared false-alarm budget](false-alarm-pool.md), [independent rules](independent-rules.md), [counters and levels](counters-and-levels.md), [the detector's speed](detector-speed.md), [spiky channels](spiky-noise-unit.md), [saturated channels](saturated-channels.md), [single pulses](single-pulses.md), [long pushes](long-pushes.md), [level changes](level-changes.md), [wrong sizes](wrong-sizes.md), [earlier error rates](error-rate-runs.md) |
 | Detection, superseded | [lag bounds](lag-bound.md), [misses at `min_effect`](miss-rate.md), [the sender's phases](sender-phases.md) |
-| Cost of a sweep | [where the time goes](sweep-time.md), [held loop-hours](hold-cost.md), [planning rounds](round-planner.md), [cohorts and overloaded sweeps](round-cohorts.md), [where the held time goes](held-time.md), [the account](held-time-account.md), [sizing trains](sizing-trains.md), [couplings first](couplings-first.md), [lock queues](lock-queues.md), [aligned trials](aligned-trials.md), [interleaved passes](interleaved-passes.md), [later sweeps](later-sweeps.md), [costs before washouts](earlier-sweep-costs.md), [shorter holds](shorter-holds.md), [saturated locks](saturated-locks.md), [cost in objectives](objective-cost.md) |
+| Cost of a sweep | [where the time goes](sweep-time.md), [held loop-hours](hold-cost.md), [planning rounds](round-planner.md), [cohorts and overloaded sweeps](round-cohorts.md), [where the held time goes](held-time.md), [the account](held-time-account.md), [sizing trains](sizing-trains.md), [couplings first](couplings-first.md), [lock queues](lock-queues.md), [aligned trials](aligned-trials.md), [interleaved passes](interleaved-passes.md), [later sweeps](later-sweeps.md), [costs before washouts](earlier-sweep-costs.md), [shorter holds](shorter-holds.md), [saturated locks](saturated-locks.md), [held limits and mixed channels](limited-holds.md), [the cost at 40,000 loops](held-time-at-full-size.md), [cost in objectives](objective-cost.md) |
 | Running a sweep | [the driver](sweep-driver.md), [the deadline](sweep-deadline.md), [estimates](sweep-estimate.md), [the end under faults](sweep-tail.md), [open pairs](sweep-completion.md), [the expected end](sweep-forecast.md), [unfinished pairs and later sweeps](sweep-carry-over.md), [the time of day](sweep-time-of-day.md), [estimates by planning](planned-estimates.md) |
 | A changing fleet | [changes by loop](changing-fleet.md), [surviving evidence](changing-evidence.md), [simulated changes](simulated-fleet-changes.md), [credentials by owner](owner-credentials.md) |
-| Diagnosis and alerts | [diagnosis](diagnosis.md), [sustained checks](sustained-checks.md), [alerts across a failover](alerts.md), [stable alerts](stable-alerts.md), [limits and raw readings](raw-limit-check.md), [shared tolerances](shared-tolerances.md), [investigating one loop](investigations.md), [screening after a sweep](screening.md) |
+| Diagnosis and alerts | [diagnosis](diagnosis.md), [sustained checks](sustained-checks.md), [alerts across a failover](alerts.md), [stable alerts](stable-alerts.md), [limits and raw readings](raw-limit-check.md), [shared tolerances](shared-tolerances.md), [joint checks](joint-checks.md), [investigating one loop](investigations.md), [screening after a sweep](screening.md) |
 | Leases and plant safety | [fenced leases](fenced-leases.md), [proof of neutral](agent-proof-of-neutral.md), [read-back](agent-readback.md), [duplicate processes](duplicate-processes.md), [amplitudes](amplitude-recovery.md), [the latency of a stop](stop-latency.md), [holes in the promises](remaining-promise-holes.md) |
 | The agent | [runtime](agent-runtime.md), [the actuator's state machine](actuator-state-machine.md), [wheel](agent-wheel.md), [message rate](agent-message-rate.md), [Prometheus readings](prometheus-sample-times.md) |
 | The cluster | [service time](service-time.md), [failover](failover.md), [member recovery](member-recovery.md), [peer timeouts](peer-timeouts.md), [the etcd client](etcd-client.md), [stale reads](etcd-stale-reads.md), [waits and bounds](coordinator-limits.md), [credentials](credentials.md) |
 | Storage and the map | [the stored map](stored-map.md), [evidence outside etcd](evidence-store.md), [all effects](map-effects.md), [exports](api-export.md), [migrations](upgrade-by-migration.md) |
-| Scale | [40,000 loops](scale.md), [overload](overload.md), [latency while a node fails](failure-latency.md), [tail latency](etcd-latency.md), [bursts of grants](grant-bursts.md), [bursts of observations](observation-bursts.md), [memory](node-memory.md), [a million loops](million-loops.md), [40,000 and 100,000 loops](full-size.md), [partitions](partitions.md), [partitions on separate machines](full-size-partitions.md), [figures with one planner](one-planner-figures.md), [partition owners](partition-owners.md), [borders](border-costs.md), [routed agents](routed-agents.md), [a node's throughput](node-throughput.md), [150,000 loops](full-size-150000.md), [guardrail storms](guardrail-storms.md), [slow disks](slow-disks.md), [slow links](slow-links.md), [a limit on tests](test-count-limit.md), [data groups](data-groups.md), [their operation](group-operations.md), [584,000 loops on one machine](largest-fleet.md), [spacing rounds](round-spacing.md), [groups on separate machines](full-size-data-groups.md) |
+| Scale | [40,000 loops](scale.md), [overload](overload.md), [latency while a node fails](failure-latency.md), [tail latency](etcd-latency.md), [bursts of grants](grant-bursts.md), [bursts of observations](observation-bursts.md), [memory](node-memory.md), [a million loops](million-loops.md), [40,000 and 100,000 loops](full-size.md), [partitions](partitions.md), [partitions on separate machines](full-size-partitions.md), [figures with one planner](one-planner-figures.md), [partition owners](partition-owners.md), [borders](border-costs.md), [routed agents](routed-agents.md), [a node's throughput](node-throughput.md), [150,000 loops](full-size-150000.md), [guardrail storms](guardrail-storms.md), [slow disks](slow-disks.md), [slow links](slow-links.md), [a limit on tests](test-count-limit.md), [data groups](data-groups.md), [their operation](group-operations.md), [584,000 loops on one machine](largest-fleet.md), [spacing rounds](round-spacing.md), [groups on separate machines](full-size-data-groups.md), [moving borders](moving-borders.md), [batches of leases](lease-batches.md), [workers with thousands of agents](slow-workers.md), [the second sweep of 40,000](full-size-40000.md), [500,000 loops](full-size-500000.md) |
 | Simulation | [virtual time](virtual-time-simulation.md), [run time](simulation-speed.md), [real processes](live-plant.md) |
 | Fault tests | [fault schedules](fault-schedules.md), [tuner faults](tuner-faults.md), [the history checker](history-checker.md), [runs on unseen seeds](final-fault-runs.md), [the first release's runs](first-release-measurements.md) |
-| Independent checks | [partitions and the shared budget](independent-check-partitions-and-pool.md), [raw readings, guardrails and commands](independent-check-raw-readings.md), [confirmations, teams and counters](independent-check-confirmations-and-teams.md), [data groups and the screening](independent-check-data-groups.md) |
+| Independent checks | [partitions and the shared budget](independent-check-partitions-and-pool.md), [raw readings, guardrails and commands](independent-check-raw-readings.md), [confirmations, teams and counters](independent-check-confirmations-and-teams.md), [data groups and the screening](independent-check-data-groups.md), [leases and borders](independent-check-leases-and-borders.md), [infrastructure plants](infrastructure-plants.md) |
 
 ## Bugs
 
