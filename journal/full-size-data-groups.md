@@ -1,5 +1,7 @@
 # Data groups on separate machines
 
+Later runs of [40,000](full-size-40000.md) and [500,000 loops](full-size-500000.md) supersede the first of these, and the limits at a million.
+
 ## The questions
 
 1. Does a sweep of 40,000 changing loops run to its end through faults, and what does a loop cost?

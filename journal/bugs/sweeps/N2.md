@@ -17,6 +17,8 @@ and none waited for a time of day. The last rounds held the 67 members of the la
 A larger fleet has a larger largest resource, so an end after hour 65 needs no stall. That is an inference from today's code, which holds longer than that of the two runs.
 One kind of [wasted round](planned_hold_end_cancels_round.md) did show, under `max_held_fraction`. It is newer than those runs.
 
+**On separate machines,** [a sweep of 40,000 loops](../../full-size-40000.md) was cancelled at hour 58 with 375 open pairs, whose number was halving every 2.5 hours.
+
 **Open.** Rarer causes need more pairs to show, so this does not rule out a stall in the two runs. They also had late pushes, which these had not. Their limits are unchanged: a sweep gives each open pair a reason at its deadline.
 
 **Test.** None shows it: each of these fleets ended, so no remaining defect is known that a test could show. `benchmarks/scale/measure_sweep.py` repeats the large run, and `vantra suspects` lists the open pairs that look coupled.
