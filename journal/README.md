@@ -29,6 +29,7 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 
 | name | bug |
 | --- | --- |
+| [churn_delays_cancellation](bugs/sweeps/churn_delays_cancellation.md) | Frequent fleet changes keep a large sweep from finishing its cancellation |
 | [costly_carried_pairs_finish_last](bugs/sweeps/costly_carried_pairs_finish_last.md) | A sweep decides cheap pairs before the costly ones that it continues |
 | [delayed_first_timeouts_cleared](bugs/detection/delayed_first_timeouts_cleared.md) | Timeouts that appear long after a push are cleared on a channel that has shown none |
 | [K1](bugs/agent/K1.md) | On overloaded cores, failover, guardrails and stops exceed their time limits |

@@ -366,3 +366,15 @@ so the later faults are weak evidence. After one node's fault, reads and writes 
 ## Schedules with partitions
 
 With `--partitions` and the scripted detector, none of 160 schedules failed (seeds 9600 to 9759), and with the real detector none of 12 (9800 to 9811).
+
+## Runs for 0.5.0
+
+The source was that of b5af1899. The schedules ran on separate machines, and the other checks on their own cores of one busy machine.
+
+| check | result |
+| --- | --- |
+| 2,000 schedules from seed 9600000, in blocks: 850 plain, 680 with `--changes`, 210 with `--partitions`, 130 with `--investigations` and 130 with `--safety`. 660 had data groups. | No invariant was broken. Seeds 9602165 and 9604061 each left one pair without a verdict, and were not traced. |
+| The five overload scripts | All passed. |
+| Stores and backups that f012e28, e847266, 7e6012e, 3c45936b, 87fea58a and cd92071e wrote | All opened without a difference. |
+| 2,100 runs beside reactive relays, with aligned trains and white noise | 61 false detections, where the levels allow 115 |
+| The scripts of earlier bugs | Of 130 that had ended, 123 passed, and four need an earlier release or etcd 3.5. **Three time out**, because a sweep of a few loops now takes more rounds: `automatic_retest_ignores_fleet_change`, `unit_change_clears_coupling` and `strong_neighbor_inflates_noise_unit`. Copies of the first two pass with a longer timeout. |

@@ -13,7 +13,16 @@ a control etcd and two data groups of three members with 4 cores each. Between h
 At hour 45 we turned off the batches for new loops and the screening, and then drained four worker nodes, in about 2 minutes each.
 Other guests took 1% to 18% of a worker node's time. The load machines lost 2% to 13%, and three of them over 40% for a minute.
 
-SCORE
+The cancellation [did not finish](bugs/sweeps/churn_delays_cancellation.md) until we paused the fleet changes.
+
+`vantra scenario score` on the record:
+
+| | |
+| --- | --- |
+| Overlapping pushes, stale tokens, contaminated verdicts, holds over their cap, short rests | None |
+| Recall, with open pairs as misses; false detections | 99.7% of 50,068; 48 of 2,065,532 |
+| Fleet changes | 9,897 applied and none lost, after 0.5 s of real time in the median and 14 s at most |
+| **Violations** | **231 pairs without a verdict**, after further loops had left. **Nine skipped fleet changes**, which may be those of our pause; we did not check. |
 
 ## Where the time goes
 
@@ -45,7 +54,7 @@ The last pairs were confirmations and sizing trains. We did not trace single one
 | **Confirmations** | **2.29** | 2.47 | 1.12 |
 | Retests of the mean | 1.06 | 1.16 | 1.07 |
 | Others | 1.33 | 1.59 | 1.00 |
-| All | **9.64** | 11.7 | 7.0 |
+| All, by the plans | **9.64** | 11.7 | 7.0 |
 
 ## What stands in the way
 
