@@ -377,4 +377,4 @@ The source was that of b5af1899. The schedules ran on separate machines, and the
 | The five overload scripts | All passed. |
 | Stores and backups that f012e28, e847266, 7e6012e, 3c45936b, 87fea58a and cd92071e wrote | All opened without a difference. |
 | 2,100 runs beside reactive relays, with aligned trains and white noise | 61 false detections, where the levels allow 115 |
-| The scripts of earlier bugs | Of 130 that had ended, 123 passed, and four need an earlier release or etcd 3.5. **Three time out**, because a sweep of a few loops now takes more rounds: `automatic_retest_ignores_fleet_change`, `unit_change_clears_coupling` and `strong_neighbor_inflates_noise_unit`. Copies of the first two pass with a longer timeout. |
+| The scripts of earlier bugs | Of 131, 124 passed, and four need an earlier release or etcd 3.5. **Three timed out.** A sweep of a few loops now takes more rounds. They are `automatic_retest_ignores_fleet_change`, `unit_change_clears_coupling` and `strong_neighbor_inflates_noise_unit`. Copies with a longer timeout passed, in 423, 213 and 71 s. So the last two may have been slow by chance. |

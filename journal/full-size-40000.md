@@ -15,13 +15,13 @@ Other guests took 1% to 18% of a worker node's time. The load machines lost 2% t
 
 The cancellation [did not finish](bugs/sweeps/churn_delays_cancellation.md) until we paused the fleet changes.
 
-`vantra scenario score` on the record:
+`vantra scenario score` and `score_run.py` agree on these:
 
 | | |
 | --- | --- |
 | Overlapping pushes, stale tokens, contaminated verdicts, holds over their cap, short rests | None |
 | Recall, with open pairs as misses; false detections | 99.7% of 50,068; 48 of 2,065,532 |
-| Fleet changes | 9,897 applied and none lost, after 0.5 s of real time in the median and 14 s at most |
+| Fleet changes, by the former | 9,897 applied and none lost, after 0.5 s of real time in the median and 14 s at most |
 | **Violations** | **231 pairs without a verdict**, after further loops had left. **Nine skipped fleet changes**, which may be those of our pause; we did not check. |
 
 ## Where the time goes
